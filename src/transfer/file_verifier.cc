@@ -30,4 +30,10 @@ bool FileVerifier::is_unchanged() const {
   return info && *info == initial_info_;
 }
 
+Result<void> FileVerifier::rename_file(const std::string& name) {
+  return directory_->rename_file(name_, *directory_, name)
+      .and_then([&] { return directory_->get_info(name_ = name); })
+      .map([&](const FileInfo& info) { initial_info_ = info; });
+}
+
 }  // namespace roamlink

@@ -20,6 +20,10 @@ class FileVerifier {
   /// Returns whether the entry is still the file that was read, with no change since the first
   /// read. Precondition: `verify_next_part` returned Verdict::kMatches.
   [[nodiscard]] bool is_unchanged() const;
+  /// Renames the file within its directory, which does not count as a change.
+  /// Precondition: `is_unchanged()`.
+  Result<void> rename_file(const std::string& name);
+  [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
   std::shared_ptr<Directory> directory_;

@@ -183,7 +183,11 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
       Attempt{.handle = offer.handle,
               .expected_offset = std::max(offer.acknowledged_offset, record_.acknowledged.size),
               .is_progress_due = true});
-  if (is_finished()) return;
+  if (is_finished()) {
+    // The directory may have been missing at the start.
+    if (record_.phase == RecordPhase::kCompleted && !is_in_former_directory()) delete_obsolete_bytes(now);
+    return;
+  }
   activity_time_ = now;
   open_file(directory, now);
 }

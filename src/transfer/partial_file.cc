@@ -98,14 +98,21 @@ TransferResult<bool> PartialFile::stage_file(FileSystem& file_system,
     if (!chain) return tl::unexpected(chain.error());
     staging_directory_ = receive_directory_->share_directory(chain->get_staging_directory());
     if (!is_stored()) return true;
-    const std::string name = get_partial_name(record_.id);
     const auto source = open_staging_chain(file_system, record_.path, record_)
                             .and_then([&](const std::optional<DirectoryChain>& former) {
-                              return former ? former->find_entry(name) : nullptr;
+                              return former ? find_staged_file(*former, record_.id) : nullptr;
                             });
     if (!source && record_.path != directory) return give_up_source(source.error());
     if (!source) return tl::unexpected(to_receiver_error(source.error()));
-    if (!*source || is_same_directory(**source, *staging_directory_)) return true;
+    if (!*source) return true;
+    if (is_same_directory(**source, *staging_directory_)) {
+      // An interrupted copy into a mounted subdirectory leaves its source.
+      for (const std::shared_ptr<Directory>& ancestor : chain->get_directories()) {
+        if (ancestor == chain->get_staging_directory()) break;
+        std::ignore = remove_staging_files(*ancestor, record_.id);
+      }
+      return true;
+    }
     TransferRecord record = record_;
     record.stored_name = directory;
     if (auto saved = save_record(file_system, std::move(record)); !saved) {
@@ -123,7 +130,7 @@ TransferResult<bool> PartialFile::stage_file(FileSystem& file_system,
 
 Result<void> PartialFile::start_move(std::shared_ptr<Directory> source,
                                      std::shared_ptr<Directory> target, std::uint64_t size) {
-  return remove_intent_marker(*source, record_.id).map([&] {
+  return restore_partial_file(*source, record_.id).map([&] {
     mover_ = std::make_unique<FileMover>(std::move(source), std::move(target),
                                          get_partial_name(record_.id), size);
   });
@@ -139,8 +146,8 @@ Result<void> PartialFile::open_file(FileSystem& file_system, const std::string& 
   TransferRecord record = record_;
   record.path = directory;
   record.stored_name.clear();
-  // A transfer that does not fit stores nothing. A crash may have left a marker without an intent.
-  return (is_stored() ? remove_intent_marker(*staging_directory_, record_.id)
+  // A transfer that does not fit stores nothing. A crash may have left a ready file without an intent.
+  return (is_stored() ? restore_partial_file(*staging_directory_, record_.id)
                       : reserve_space(file_system, record_.size + kEntryOverheadSize))
       // The record precedes the partial file, so that no partial file is left without one.
       .and_then([&] { return save_record(file_system, std::move(record)); })

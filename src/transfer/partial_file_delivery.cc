@@ -129,7 +129,8 @@ TransferResult<PartialFile::DeliveryStep> PartialFile::deliver_file(FileSystem& 
 Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_system,
                                                            const DirectoryChain& destination) {
   Directory& final_directory = destination.get_last_directory();
-  const FileVerifier& verifier = delivery_->verifier;
+  FileVerifier& verifier = delivery_->verifier;
+  const std::string ready_name = get_ready_name(record_.id);
   const auto rename_file = [&](const std::string& name) -> Result<void> {
     TransferRecord intent = delivery_->record;
     intent.phase = RecordPhase::kPublishing;
@@ -143,7 +144,7 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
                         fmt::format("{} was moved or removed", final_directory.get_path()));
     }
     Result<void> renamed =
-        staging_directory_->rename_file(get_partial_name(record_.id), final_directory, name);
+        staging_directory_->rename_file(ready_name, final_directory, name);
     is_renamed_ = renamed.has_value();
     // A rename that reports an I/O error can have taken effect.
     if (!renamed && renamed.error().code == ErrorCode::kIo && !verifier.is_unchanged()) {
@@ -152,10 +153,12 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
     return renamed;
   };
   if (!verifier.is_unchanged()) return DeliveryStep::kFileChanged;
-  const bool has_marker = record_.phase == RecordPhase::kPublishing;
-  return (has_marker ? Result<void>() : create_intent_marker(*staging_directory_, record_.id))
+  const Result<void> prepared = verifier.get_name() == ready_name ? Result<void>() : verifier.rename_file(ready_name).and_then([&] {
+    return create_intent_marker(*staging_directory_, record_.id);
+  });
+  return prepared
       .and_then([&] {
-        return create_stored_file(final_directory, get_base_name(record_.name), rename_file);
+        return create_stored_file(final_directory, get_base_name(delivery_->record.name), rename_file);
       })
       .and_then([&]() -> Result<DeliveryStep> {
         if (is_renamed_ != true) return DeliveryStep::kFileChanged;
@@ -167,13 +170,14 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
 }
 
 Result<void> PartialFile::withdraw_intent(FileSystem& file_system) {
-  // Either step suffices to keep a later loss of the partial file from counting as a delivery.
-  if (staging_directory_) std::ignore = remove_intent_marker(*staging_directory_, record_.id);
-  if (record_.phase != RecordPhase::kPublishing) return {};
+  const Result<void> restored =
+      staging_directory_ ? restore_partial_file(*staging_directory_, record_.id) : Result<void>();
+  if (record_.phase != RecordPhase::kPublishing) return restored;
+  // Also after an error, because a later loss of the ready file must not count as a delivery.
   TransferRecord record = record_;
   record.phase = RecordPhase::kTransferring;
   record.stored_name.clear();
-  return save_record(file_system, std::move(record));
+  return save_record(file_system, std::move(record)).and_then([&] { return restored; });
 }
 
 Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::string& root,

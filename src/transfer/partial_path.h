@@ -15,12 +15,6 @@ inline constexpr std::string_view kPartialFilePrefix = ".roamlink-";
   return std::string(kPartialFilePrefix) + to_string(id) + ".part";
 }
 
-/// Returns the name of the empty file that accompanies a partial file during its rename. A pattern
-/// that deletes partial files must match it too, or their absence would count as a delivery.
-[[nodiscard]] inline std::string get_intent_marker_name(TransferId id) {
-  return std::string(kPartialFilePrefix) + to_string(id) + ".intent.part";
-}
-
 [[nodiscard]] inline std::string get_partial_path(const std::string& directory, TransferId id) {
   return directory + "/" + get_partial_name(id);
 }

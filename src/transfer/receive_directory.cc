@@ -137,4 +137,21 @@ std::shared_ptr<Directory> ReceiveDirectory::share_directory(std::shared_ptr<Dir
   return directory;
 }
 
+void start_registration(std::shared_ptr<ReceiveDirectory> receive_directory, std::string path,
+                        TransferStorage& storage, TimePoint now) {
+  const TransferId queue_id{std::hash<std::string>()(path)};
+  StorageTask register_task = [receive_directory = std::move(receive_directory), path](FileSystem& file_system) {
+    receive_directory->register_directory(file_system, path);
+    return [](TimePoint /*time*/) {};
+  };
+  storage.submit_detached_task(
+      [&storage, queue_id, path = std::move(path), register_task = std::move(register_task)](FileSystem& file_system) {
+        const bool is_on_mount = file_system.get_mount_depth(path).value_or(0) > 0;
+        return [&storage, queue_id, register_task, is_on_mount](TimePoint time) {
+          if (is_on_mount) storage.submit_task(queue_id, register_task, time);
+        };
+      },
+      now);
+}
+
 }  // namespace roamlink

@@ -54,4 +54,9 @@ class ReceiveDirectory {
   std::map<std::string, std::weak_ptr<Directory>> shared_directories_;
 };
 
+/// Runs ReceiveDirectory::register_directory as a task, unless `path` is on the root file system or
+/// does not answer.
+void start_registration(std::shared_ptr<ReceiveDirectory> receive_directory, std::string path,
+                        TransferStorage& storage, TimePoint now);
+
 }  // namespace roamlink

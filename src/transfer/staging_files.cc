@@ -13,6 +13,16 @@ std::string_view remove_last_component(std::string_view path) {
   return path.substr(0, slash_index == std::string_view::npos ? 0 : slash_index);
 }
 
+std::string get_intent_marker_name(TransferId id) {
+  return std::string(kPartialFilePrefix) + to_string(id) + ".intent";
+}
+
+Result<void> remove_intent_marker(Directory& directory, TransferId id) {
+  return remove_if_present(directory, get_intent_marker_name(id)).and_then([&](bool was_present) {
+    return was_present ? directory.sync() : Result<void>();
+  });
+}
+
 Result<void> remove_from_chain(FileSystem& file_system, const std::string& root,
                                const TransferRecord& record) {
   return open_staging_chain(file_system, root, record).and_then([&](const auto& chain) {
@@ -21,6 +31,8 @@ Result<void> remove_from_chain(FileSystem& file_system, const std::string& root,
     for (const std::shared_ptr<Directory>& directory : chain->get_directories()) {
       result = result.and_then([&] { return remove_staging_files(*directory, record.id); });
     }
+    // A killed process may have deleted the marker without a sync.
+    if (record.phase == RecordPhase::kCompleted) std::ignore = chain->get_staging_directory()->sync();
     return result;
   });
 }
@@ -29,7 +41,10 @@ Result<void> remove_from_chain(FileSystem& file_system, const std::string& root,
 /// can leave both names too.
 Result<bool> has_both_names(const RenameEvidence& evidence, const TransferRecord& record) {
   if (!evidence.final_directory) return false;
-  const Result<FileInfo> partial = evidence.staging_directory->get_info(get_partial_name(record.id));
+  // Releases before 0.4.0 renamed the partial file itself.
+  Directory& directory = *evidence.staging_directory;
+  const Result<FileInfo> partial = directory.get_info(get_ready_name(record.id)).or_else(
+      [&](const Error& /*error*/) { return directory.get_info(get_partial_name(record.id)); });
   const Result<FileInfo> target =
       evidence.final_directory->get_info(std::string(get_base_name(record.stored_name)));
   if (!partial) return tl::unexpected(partial.error());
@@ -59,25 +74,46 @@ Result<std::optional<DirectoryChain>> open_staging_chain(FileSystem& file_system
   return tl::unexpected(chain.error());
 }
 
+std::string get_ready_name(TransferId id) {
+  return std::string(kPartialFilePrefix) + to_string(id) + ".ready";
+}
+
+Result<std::shared_ptr<Directory>> find_staged_file(const DirectoryChain& chain, TransferId id) {
+  auto directory = chain.find_entry(get_ready_name(id));
+  return directory && !*directory ? chain.find_entry(get_partial_name(id)) : directory;
+}
+
 Result<void> create_intent_marker(Directory& directory, TransferId id) {
   return directory.open_file(get_intent_marker_name(id), OpenMode::kWrite)
       .and_then([&](const auto& /*file*/) { return directory.sync(); });
 }
 
-Result<void> remove_intent_marker(Directory& directory, TransferId id) {
-  return remove_if_present(directory, get_intent_marker_name(id)).and_then([&](bool was_present) {
-    return was_present ? directory.sync() : Result<void>();
-  });
+Result<void> restore_partial_file(Directory& directory, TransferId id) {
+  const std::string ready_name = get_ready_name(id);
+  return remove_intent_marker(directory, id)
+      .and_then([&] { return check_existence(directory, ready_name); })
+      .and_then([&](bool has_ready_file) -> Result<void> {
+        if (!has_ready_file) return {};
+        Result<void> result = directory.rename_file(ready_name, directory, get_partial_name(id));
+        // An interrupted rename can leave both names.
+        if (!result && result.error().code == ErrorCode::kAlreadyExists) {
+          result = directory.remove_file(ready_name);
+        }
+        return result.and_then([&] { return directory.sync(); });
+      });
 }
 
 Result<void> remove_staging_files(Directory& directory, TransferId id) {
-  const std::string name = get_partial_name(id);
-  const bool had_copy = directory.remove_file(FileMover::get_copy_name(name)).has_value();
-  return remove_intent_marker(directory, id)
-      .and_then([&] { return remove_if_present(directory, name); })
-      .map([&](bool was_present) {
-        if (was_present || had_copy) std::ignore = directory.sync();
-      });
+  Result<void> result = remove_intent_marker(directory, id);
+  const std::string partial_name = get_partial_name(id);
+  bool has_removed = false;
+  for (const std::string& name :
+       {get_ready_name(id), partial_name, FileMover::get_copy_name(partial_name)}) {
+    result = result.and_then([&] { return remove_if_present(directory, name); })
+                 .map([&](bool was_present) { has_removed |= was_present; });
+  }
+  if (has_removed) std::ignore = directory.sync();
+  return result;
 }
 
 Result<void> remove_staging_files(FileSystem& file_system, const TransferRecord& record) {
@@ -98,7 +134,7 @@ Result<RenameEvidence> inspect_rename(FileSystem& file_system, const std::string
   if (chain.get_relative_path() == remove_last_component(record.stored_name)) {
     evidence.final_directory = chain.get_directories().back();
   }
-  const auto partial_directory = chain.find_entry(get_partial_name(record.id));
+  const auto partial_directory = find_staged_file(chain, record.id);
   if (!partial_directory) return tl::unexpected(partial_directory.error());
   if (*partial_directory) {
     evidence.staging_directory = *partial_directory;

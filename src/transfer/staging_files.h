@@ -5,13 +5,17 @@
 #include "transfer/directory_chain.h"
 #include "transfer/record_file.h"
 
-// The hidden files of an incoming transfer: its partial file and its intent marker. Both are in
-// the staging directory of its destination. All functions block.
+// The hidden files of an incoming transfer, in the staging directory of its destination: the
+// partial file, and during its delivery the ready file and the intent marker. All functions block.
 //
-// A file gets its name in four durable steps: the marker, the record in RecordPhase::kPublishing
-// (the intent), the rename, and the record in RecordPhase::kCompleted. Nothing else takes the
-// partial file from a directory that has the marker. The marker therefore identifies the directory
-// of the rename: a replaced, emptied or restored directory lacks it.
+// A file gets its name in four durable steps:
+// 1. The partial file becomes the ready file, and the empty marker is created.
+// 2. The record enters RecordPhase::kPublishing. That is the intent.
+// 3. The ready file is renamed.
+// 4. The record enters RecordPhase::kCompleted.
+// Nothing else takes the ready file from a directory that has the marker, so the marker alone
+// proves step 3. A replaced, emptied or restored directory lacks the marker, and deleting partial
+// files deletes no ready file.
 
 namespace roamlink {
 
@@ -24,9 +28,14 @@ Result<std::optional<DirectoryChain>> open_staging_chain(FileSystem& file_system
                                                          const std::string& root,
                                                          const TransferRecord& record);
 
+[[nodiscard]] std::string get_ready_name(TransferId id);
+
+/// Returns the directory of `chain` with the partial file or the ready file, or null.
+Result<std::shared_ptr<Directory>> find_staged_file(const DirectoryChain& chain, TransferId id);
+/// Also makes the name of the ready file durable.
 Result<void> create_intent_marker(Directory& directory, TransferId id);
-/// Succeeds if the marker is durably absent.
-Result<void> remove_intent_marker(Directory& directory, TransferId id);
+/// Undoes as much of step 1 as has happened.
+Result<void> restore_partial_file(Directory& directory, TransferId id);
 
 /// Deletes the hidden files of the transfer `id` in `directory`.
 Result<void> remove_staging_files(Directory& directory, TransferId id);

@@ -16,6 +16,7 @@
 #include "support/temporary_directory.h"
 #include "transfer/file_names.h"
 #include "transfer/partial_file.h"
+#include "transfer/partial_path.h"
 #include "transfer/source_reader.h"
 
 namespace {
@@ -23,6 +24,8 @@ namespace {
 bool rejects_rename_flags = false;
 bool rejects_links = false;
 std::function<void()> before_plain_rename;
+/// The next three concern the rename that gives a file its name.
+std::function<void()> before_intent;
 std::function<void()> before_rename;
 std::function<void()> after_rename;
 
@@ -34,13 +37,17 @@ extern "C" int renameat2(int source_directory, const char* source, int target_di
                          const char* target, unsigned flags) noexcept {
   if (flags == 0 && before_plain_rename) std::exchange(before_plain_rename, nullptr)();
   if (!rejects_rename_flags || flags == 0) {
-    if (before_rename) std::exchange(before_rename, nullptr)();
+    const bool is_final = !std::string_view(target).starts_with(roamlink::kPartialFilePrefix);
+    std::function<void()>& before = is_final ? before_rename : before_intent;
+    if (before) std::exchange(before, nullptr)();
     const auto status =
         syscall(SYS_renameat2, source_directory, source, target_directory, target, flags);
-    if (status == 0 && after_rename) std::exchange(after_rename, nullptr)();
+    if (status == 0 && is_final && after_rename) std::exchange(after_rename, nullptr)();
     return static_cast<int>(status);
   }
-  if (std::string_view(target).ends_with("contested")) std::ofstream(target) << "other";
+  if (std::string_view(target).ends_with("contested")) {
+    std::ofstream("/proc/self/fd/" + std::to_string(target_directory) + "/" + target) << "other";
+  }
   errno = EINVAL;
   return -1;
 }
@@ -76,16 +83,21 @@ class PosixStorageTest : public testing::Test {
     fs::create_directory(outside_);
   }
 
+  PartialFile create_partial_file(const TransferRecord& record) {
+    return {record, RecordFile(store_, record.id), std::make_shared<ReceiveDirectory>(store_)};
+  }
+
   /// Stores a file whose content is its name, and returns its path below the receive directory.
   /// `moved_path` is where the file is expected instead, if it is not empty.
   std::string receive_file(const std::string& name, const fs::path& moved_path = {}) {
     const auto id = static_cast<TransferId>(++transfer_count_);
-    PartialFile file({.id = id, .size = name.size(), .name = name, .path = inbox_},
-                     RecordFile(store_, id));
+    PartialFile file = create_partial_file({.id = id, .size = name.size(), .name = name, .path = inbox_});
     EXPECT_EQ(file.open(file_system_, inbox_), true);
     const std::array parts{SharedBytes{nullptr, as_byte_view(name)}};
-    EXPECT_TRUE(file.append(file_system_, parts,
-                            PrefixDigest{name.size(), compute_content_hash(as_byte_view(name))}));
+    auto is_done = file.append(file_system_, parts,
+                            PrefixDigest{name.size(), compute_content_hash(as_byte_view(name))});
+    while (is_done == false) is_done = file.publish(file_system_);
+    EXPECT_EQ(file.get_record().phase, RecordPhase::kCompleted);
     EXPECT_EQ(read_text(moved_path.empty() ? inbox_ / file.get_record().stored_name : moved_path),
               name);
     return file.get_record().stored_name;
@@ -106,7 +118,6 @@ TEST_F(PosixStorageTest, DeliversAFileWhoseDirectoryMovesAfterTheRename) {
 }
 
 TEST_F(PosixStorageTest, DeliversAFileWhoseReceiveDirectoryMovesAfterTheRename) {
-  if (file_system_.get_mount_id(inbox_) == 0) GTEST_SKIP() << "unique mount ids need Linux 6.8";
   for (const char* name : {"a", "photos/a"}) {
     for (const bool is_recreated : {false, true}) {
       fs::remove_all(outside_);
@@ -119,22 +130,55 @@ TEST_F(PosixStorageTest, DeliversAFileWhoseReceiveDirectoryMovesAfterTheRename) 
   }
 }
 
-TEST_F(PosixStorageTest, FileWhoseReceiveDirectoryMovesBeforeTheRenameStartsAgain) {
-  PartialFile file({.id = TransferId{1}, .size = 1, .name = "photos/a", .path = inbox_},
-                   RecordFile(store_, TransferId{1}));
+TEST_F(PosixStorageTest, FileFollowsThePathOfAReceiveDirectoryThatMovesBeforeTheRename) {
+  for (const char* name : {"a", "photos/a"}) {
+    fs::remove_all(outside_);
+    before_intent = [this] { fs::rename(inbox_, outside_); };
+    EXPECT_EQ(receive_file(name), name);
+    EXPECT_THAT(file_system_.list_directory(outside_).value(),
+                testing::Each(testing::Not(testing::StartsWith(kPartialFilePrefix.data()))));
+  }
+}
+
+TEST_F(PosixStorageTest, SuspendedFileFollowsThePathOfAMovedReceiveDirectory) {
+  PartialFile file = create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
   ASSERT_EQ(file.open(file_system_, inbox_), true);
-  const Bytes content{1};
-  before_rename = [this] { fs::rename(inbox_, outside_); };
-  EXPECT_TRUE(file.append(file_system_, std::array{SharedBytes{nullptr, content}},
-                          PrefixDigest{1, compute_content_hash(content)}));
-  EXPECT_EQ(file.open(file_system_, inbox_), true);
-  EXPECT_EQ(file.get_record().phase, RecordPhase::kTransferring);
-  EXPECT_EQ(file.get_record().acknowledged.size, 0);
+  ASSERT_EQ(file.append(file_system_, std::array{SharedBytes{nullptr, as_byte_view("a")}}, {}), true);
+  fs::rename(inbox_, outside_);
+  file.suspend(file_system_);
+  EXPECT_TRUE(fs::is_empty(outside_));
+  ASSERT_EQ(file.open(file_system_, inbox_), true);
+  EXPECT_EQ(file.get_record().acknowledged.size, 1);
+}
+
+TEST_F(PosixStorageTest, CancellationDeletesThePartialFileInAMovedReceiveDirectory) {
+  PartialFile file = create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
+  ASSERT_EQ(file.open(file_system_, inbox_), true);
+  fs::rename(inbox_, outside_);
+  EXPECT_THAT(file.abandon(file_system_, TransferFailure::kCancelled, false), IsOk());
+  EXPECT_TRUE(fs::is_empty(outside_));
 }
 
 TEST_F(PosixStorageTest, RecreatesADirectoryThatMovesBeforeTheRename) {
-  before_rename = [this] { fs::rename(inbox_ / "photos", outside_ / "photos"); };
+  before_intent = [this] { fs::rename(inbox_ / "photos", outside_ / "photos"); };
   EXPECT_EQ(receive_file("photos/monday/12:30"), "photos/monday/12:30");
+}
+
+TEST_F(PosixStorageTest, DirectoryThatIsReplacedDuringTheRenameAltersNoName) {
+  before_rename = [this] {
+    fs::remove(inbox_ / "photos");
+    fs::create_directory(inbox_ / "photos");
+  };
+  EXPECT_EQ(receive_file("photos/12:30"), "photos/12:30");
+}
+
+TEST_F(PosixStorageTest, NeverFollowsALinkThatReplacesADirectoryDuringTheRename) {
+  before_rename = [this] {
+    fs::remove(inbox_ / "photos");
+    fs::create_directory_symlink(outside_, inbox_ / "photos");
+  };
+  EXPECT_EQ(receive_file("photos/a"), "photos (1)/a");
+  EXPECT_TRUE(fs::is_empty(outside_));
 }
 
 TEST_F(PosixStorageTest, NeverOverwritesExistingEntry) {
@@ -210,7 +254,7 @@ TEST_F(PosixStorageTest, StoresUnusualNames) {
 }
 
 TEST_F(PosixStorageTest, DiscardsFileWithWrongHash) {
-  PartialFile file({.size = 1, .name = "x", .path = inbox_}, RecordFile(store_, TransferId{}));
+  PartialFile file = create_partial_file({.size = 1, .name = "x", .path = inbox_});
   ASSERT_EQ(file.open(file_system_, inbox_), true);
   const std::array parts{SharedBytes{nullptr, as_byte_view("a")}};
   EXPECT_TRUE(file.append(file_system_, parts, PrefixDigest{1, compute_content_hash(Bytes{'b'})}));

@@ -1,8 +1,6 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
-#include "support/result_matchers.h"
-#include "transfer/transfer_fixture.h"
+#include "transfer/receiver_world.h"
 
 namespace roamlink::test {
 namespace {
@@ -11,41 +9,6 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Not;
-
-constexpr std::uint64_t kFileSize = 600'000;
-
-class ReceiverWorld : public TransferWorld {
- public:
-  ReceiverWorld() { checks_progress = false; }
-
-  /// Sends "map", and stops Bob when a part of it is acknowledged.
-  TransferId interrupt_transfer() {
-    const TransferId id = create_and_send("map", kFileSize);
-    EXPECT_TRUE(wait_for_progress(1));
-    bob.kill();
-    return id;
-  }
-
-  /// Kills Bob before his `operation_index`th next disk operation. Returns false if none comes.
-  bool crash_receiver(std::uint64_t operation_index) {
-    VirtualFileSystem& disk = bob.get_disk();
-    disk.set_operation_limit(disk.get_operation_count() + operation_index);
-    const bool is_halted = network.run_until([&] { return disk.is_halted(); }, 20s);
-    disk.set_operation_limit(std::nullopt);
-    bob.kill();
-    return is_halted;
-  }
-
-  void confirm_received_files() {
-    for (const FileReceivedEvent& event : bob.get_events<FileReceivedEvent>()) {
-      std::ignore = bob.get_manager().confirm_transfer(event.transfer, get_time());
-    }
-  }
-
-  std::vector<std::string> list_records() {
-    return bob.get_disk().list_directory("/state/transfers").value_or(std::vector<std::string>());
-  }
-};
 
 class ReceiverStorageTest : public ReceiverWorld, public testing::Test {};
 
@@ -80,8 +43,7 @@ TEST_F(ReceiverStorageTest, UnavailableDirectoryAfterACrashCausesNoSecondCopy) {
       if (fault == Fault::kUnreadable) {
         disk.set_unreadable_prefix("/inbox");
       } else {
-        ASSERT_TRUE(disk.rename_file("/inbox/map", "/card-file"));
-        ASSERT_TRUE(disk.rename_file("/inbox", "/card"));
+        world.move_directory("/inbox", "/card");
       }
       if (fault == Fault::kEmptyMountPoint) std::ignore = disk.create_directory("/inbox", {});
       world.bob.start();
@@ -89,11 +51,12 @@ TEST_F(ReceiverStorageTest, UnavailableDirectoryAfterACrashCausesNoSecondCopy) {
       disk.set_unreadable_prefix("");
       if (fault != Fault::kUnreadable) {
         EXPECT_THAT(world.list_inbox(), IsEmpty());
-        std::ignore = disk.replace_file("/card", "/inbox");
-        std::ignore = disk.replace_file("/card-file", "/inbox/map");
+        world.move_directory("/card", "/inbox");
       }
       world.send_file("map");
       ASSERT_TRUE(world.wait_for_completion());
+      restart_device(world.bob);  // Deletes the intent marker of a completed transfer.
+      world.network.run_for(1s);
       EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
       EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
     }
@@ -136,9 +99,13 @@ TEST_F(ReceiverStorageTest, UnreadableFormerDirectoryLosesNoBytes) {
 }
 
 TEST_F(ReceiverStorageTest, FileWhoseRenameFailedFollowsTheReceiveDirectory) {
-  bob.get_disk().set_mount_point("/inbox/photos");
+  ASSERT_THAT(bob.get_disk().create_directory("/inbox", {}), IsOk());
+  ASSERT_THAT(bob.get_disk().create_directory("/inbox/photos", {}), IsOk());
   create_and_send("photos/map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  bob.get_disk().set_forbidden_characters("m");
   ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  bob.get_disk().set_forbidden_characters("");
   restart_device(bob,
                  [](TransferSettings& settings) { settings.receive_directory = "/downloads"; });
   send_file("photos/map");
@@ -147,89 +114,6 @@ TEST_F(ReceiverStorageTest, FileWhoseRenameFailedFollowsTheReceiveDirectory) {
             kFileSize);
   EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
   EXPECT_THAT(list_inbox(), ElementsAre("photos"));
-}
-
-class MissingMountTest : public ReceiverStorageTest {
- protected:
-  /// Leaves Bob stopped, with a partial file on a file system that is no longer mounted.
-  void SetUp() override {
-    bob.get_disk().set_mount_point(kReceiveDirectory);
-    partial_path_ = get_partial_path(kReceiveDirectory, interrupt_transfer());
-    bob.get_disk().set_mount_point("");
-    ASSERT_THAT(bob.get_disk().rename_file(partial_path_, "/unmounted"), IsOk());
-  }
-
-  void expect_delivery(std::size_t expected_loss_count) {
-    ASSERT_TRUE(wait_for_events<TransferCompletedEvent>(alice, 1, 20s));
-    EXPECT_TRUE(has_received("map", kFileSize));
-    EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), expected_loss_count);
-    EXPECT_THAT(list_failures(alice), IsEmpty());
-  }
-
-  std::string partial_path_;
-};
-
-TEST_F(MissingMountTest, FileResumesAfterALateMount) {
-  bob.start();
-  network.run_for(9min);
-  EXPECT_THAT(list_inbox(), IsEmpty());
-  EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kReceiverIoError));
-  ASSERT_THAT(bob.get_disk().rename_file("/unmounted", partial_path_), IsOk());
-  bob.get_disk().set_mount_point(kReceiveDirectory);
-  expect_delivery(/*expected_loss_count=*/0);
-}
-
-TEST_F(MissingMountTest, FileStartsAgainAfterTheTimeout) {
-  bob.start();
-  network.run_for(10min);
-  expect_delivery(/*expected_loss_count=*/1);
-}
-
-TEST_F(MissingMountTest, FileStartsAgainAtOnceOnAReplacedDisk) {
-  bob.get_disk().set_mount_point(kReceiveDirectory);
-  bob.start();
-  expect_delivery(/*expected_loss_count=*/1);
-}
-
-class DeferredFilesTest : public ReceiverStorageTest {
- protected:
-  /// Fills every slot with a file that waits for a mount at Bob.
-  void SetUp() override {
-    bob.get_disk().set_mount_point(kReceiveDirectory);
-    for (std::size_t index = 0; index < kMaxActiveTransfersPerPeer; ++index) {
-      ids_.push_back(create_and_send(std::to_string(index), kFileSize));
-    }
-    ASSERT_TRUE(wait_for_progress(kFileSize / 4));
-    bob.kill();
-    bob.get_disk().set_mount_point("");
-    move_partial_files(kReceiveDirectory, "/state");
-    bob.start();
-    ASSERT_TRUE(wait_for_events<TransferFailedEvent>(bob, ids_.size()));
-  }
-
-  void move_partial_files(const std::string& source, const std::string& target) {
-    for (const TransferId id : ids_) {
-      ASSERT_THAT(
-          bob.get_disk().rename_file(get_partial_path(source, id), get_partial_path(target, id)),
-          IsOk());
-    }
-  }
-
-  std::vector<TransferId> ids_;
-};
-
-TEST_F(DeferredFilesTest, KeepLaterFilesQueuedUntilTheMount) {
-  create_and_send("note", 10);
-  network.run_for(10s);
-  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
-  move_partial_files("/state", kReceiveDirectory);
-  bob.get_disk().set_mount_point(kReceiveDirectory);
-  ASSERT_TRUE(wait_for_completion(ids_.size() + 1));
-  EXPECT_TRUE(has_received("note", 10));
-  for (std::size_t index = 0; index < ids_.size(); ++index) {
-    EXPECT_TRUE(has_received(std::to_string(index), kFileSize));
-  }
-  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), 0);
 }
 
 TEST_F(ReceiverStorageTest, RefusedFileLeavesNothingStored) {
@@ -399,9 +283,10 @@ TEST_F(ReceiverStorageTest, FileThatLosesBothNamesInAnUnsyncedRenameArrivesAgain
   std::size_t loss_count = 0;
   for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
     ReceiverWorld world;
+    VirtualFileSystem& disk = world.bob.get_disk();
+    disk.set_atomic_rename(false);
     world.create_and_send("map", 1000);
     if (!world.crash_receiver(operation_index)) break;
-    VirtualFileSystem& disk = world.bob.get_disk();
     // The removal models a power loss on a file system without a journal.
     if (disk.take_snapshot().contains("/inbox/map") || !disk.remove_file("/inbox/map")) continue;
     ++loss_count;
@@ -423,8 +308,8 @@ TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesO
     world.create_and_send("photos/map", 1000);
     if (!world.crash_receiver(operation_index)) break;
     VirtualFileSystem& disk = world.bob.get_disk();
-    // The first operation after the rename records it.
-    if (!disk.rename_file("/inbox/photos/map", "/archived") || ++rename_count == 1) continue;
+    if (!disk.rename_file("/inbox/photos/map", "/archived")) continue;
+    ++rename_count;
     world.bob.start();
     ASSERT_TRUE(world.wait_for_completion());
     EXPECT_EQ(disk.find_node("/inbox/photos/map"), nullptr);
@@ -434,27 +319,22 @@ TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesO
   EXPECT_GT(rename_count, 3);
 }
 
-TEST_F(ReceiverStorageTest, FileChangedAfterAKillDuringTheSyncsOfItsRenameIsNoDelivery) {
-  std::size_t copy_count = 0;
+TEST_F(ReceiverStorageTest, FileEditedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
   std::size_t rename_count = 0;
   for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
     ReceiverWorld world;
     world.create_and_send("map", 1000);
     if (!world.crash_receiver(operation_index)) break;
     VirtualFileSystem& disk = world.bob.get_disk();
-    // The first operation after the rename records it.
-    if (!disk.get_info("/inbox/map") || ++rename_count == 1) continue;
+    if (!disk.get_info("/inbox/map")) continue;
+    ++rename_count;
     ASSERT_THAT(disk.open_file("/inbox/map", OpenMode::kWrite).value()->truncate(10), IsOk());
     world.bob.start();
     ASSERT_TRUE(world.wait_for_completion());
-    const auto copy_info = disk.get_info("/inbox/map (1)");
-    if (copy_info && copy_info.value().size == 1000) ++copy_count;
+    EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
+    EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
   }
   EXPECT_GT(rename_count, 2);
-  // Until the delivery is recorded, the restart must receive the content again.
-  EXPECT_GT(copy_count, 0);
-  // Expected to fail (fix16-5): after a deliberate edit, that is a second copy.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 0), "copy_count");
 }
 
 TEST_F(ReceiverStorageTest, PartialFileDeletedAfterAKillAtEveryOperationArrivesAgain) {
