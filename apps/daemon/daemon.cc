@@ -138,8 +138,6 @@ void Daemon::close() {
 void Daemon::flush_failures() {
   std::promise<void> is_flushed;
   loop_.post([&] {
-    EndpointDriver::get_driver(endpoint_).get_core().update_core(
-        [](EndpointCore& core, TimePoint /*now*/) { core.get_transfers().defer_all_failures(); });
     while (handle_events()) {
     }
     is_flushed.set_value();

@@ -31,8 +31,8 @@ class Daemon {
 
   /// If no client needs the Endpoint, stops accepting clients and returns true.
   [[nodiscard]] bool stop_if_unused();
-  /// Passes all queued events to the clients, and leaves later failures of outgoing files to the
-  /// next start. Precondition: `close` has not been called.
+  /// Passes all queued events to the clients, and leaves later failures to the next start.
+  /// Precondition: `close` has not been called.
   void flush_failures();
   /// Stops serving, closes the Endpoint and waits until its transfers are stored. The destructor
   /// then waits only for audio. Does nothing the second time.

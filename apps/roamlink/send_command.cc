@@ -215,7 +215,8 @@ class SendOperation {
       transfer.is_finished = true;
       ++progress_.completed_file_count;
     }
-    if (offset != transfer.acknowledged_bytes || transfer.is_finished) {
+    // The event "progress" repeats its offset while either end hashes the file.
+    if (name == "progress" || offset != transfer.acknowledged_bytes || transfer.is_finished) {
       last_progress_time_ = steady_clock::now();
     }
     progress_.acknowledged_bytes += offset - transfer.acknowledged_bytes;

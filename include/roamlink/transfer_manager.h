@@ -72,10 +72,8 @@ class TransferManager {
   /// Makes the transfers `ids` from `queue_file` wait for a confirmation, as after `send_file`.
   void require_confirmation(std::span<const TransferId> ids, TimePoint now);
   /// Reports that nobody takes the events of the files `ids` until they are submitted or cancelled.
-  /// A failure then only stops such a file, so that the next start tries again and reports it.
+  /// A failure then stays stored, and the next start reports it.
   void defer_failures(std::span<const TransferId> ids);
-  /// As `defer_failures`, for all outgoing files. Call it before taking the last events.
-  void defer_all_failures();
 
   /// Opens an outgoing stream, or returns the stored one with the same peer and name. A
   /// StreamWritableEvent follows.
@@ -99,17 +97,14 @@ class TransferManager {
   /// Confirms those of `ids` that are complete. A crash leaves either all or none of the outgoing
   /// files among them confirmed.
   void confirm_transfers(std::span<const TransferId> ids, TimePoint now);
-  /// Confirms the completed outgoing files among `ids`, atomically unless the disk permits only
-  /// deletions. If `callback` gets an error, they stay unconfirmed, and nothing is retried. A
-  /// failure after the commit shows in `check_confirmations` instead. `callback` runs in `advance`,
-  /// before that of a later `request_sync`.
+  /// Atomically confirms the completed outgoing files among `ids`. If `callback` gets an error,
+  /// they stay unconfirmed, and nothing is retried. `callback` runs in `advance`, before that of a
+  /// later `request_sync`.
   void try_confirm_files(std::span<const TransferId> ids, SyncCallback callback);
-  /// Fails while a result of `confirm_transfers` could not be stored. That is retried.
-  [[nodiscard]] Result<void> check_confirmations() const;
   /// Makes `advance` call `callback` as Endpoint::sync_transfers returns. It must not use this
   /// object.
   void request_sync(SyncCallback callback);
-  /// Sets aside disk space for the records of files that are sent after the disk has filled.
+  /// Sets aside disk space with which the database stays writable after the disk has filled.
   void reserve_record_space(TimePoint now);
   /// Queues the storage tasks for all changes that are not yet stored. Call it last before the
   /// destruction of this object.
@@ -136,7 +131,14 @@ class TransferManager {
   void advance(TimePoint now);
   /// Includes the storage's timeout. May be in the past after any other call than `advance`.
   [[nodiscard]] TimePoint get_next_timeout() const;
+  /// A stored TransferFailedEvent counts as taken when this returns it.
   [[nodiscard]] std::optional<TransferEvent> poll_event();
+  /// For a driver that queues the events again: a failure counts as taken only at `take_failure`.
+  void use_external_event_queue();
+  /// Returns false if a submission has withdrawn `event`, so that the application must not get it.
+  [[nodiscard]] bool take_failure(const TransferFailedEvent& event);
+  /// Returns why the stored transfers cannot be loaded or were lost, or an empty string.
+  [[nodiscard]] std::string get_storage_error() const;
 
  private:
   class Implementation;

@@ -19,7 +19,7 @@ constexpr std::size_t kRetentionLimit = kMaxStoredTransferCount / 4 * 3;
 ExpiryTimer::ExpiryTimer(TransferContext& context, const TransferTable& table, TimePoint now)
     : context_(context),
       table_(table),
-      tasks_(context.storage, TransferId{}),
+      tasks_(context.storage, kCommitQueueId),
       uptime_origin_(now - context.store->get_uptime()) {
   find_expired_transfers(now);
   expire_transfers(expired_ids_.size(), now);
@@ -35,10 +35,7 @@ void ExpiryTimer::advance(TimePoint now) {
     check_time_ = kNever;
     find_expired_transfers(now);
     step_time_ = now;
-    tasks_.run_task(
-        std::bind_front(has_transfers ? &TransferStore::save_uptime : &TransferStore::remove_uptime,
-                        context_.store),
-        now);
+    tasks_.run_task(std::bind_front(&TransferStore::save_uptime, context_.store), now);
   }
   if (now >= step_time_) expire_transfers(kBulkStepSize, now);
   if (has_transfers && check_time_ == kNever) {

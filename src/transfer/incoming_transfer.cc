@@ -6,8 +6,6 @@
 #include <cassert>
 #include <filesystem>
 
-#include "transfer/partial_path.h"
-
 namespace roamlink {
 namespace {
 
@@ -44,7 +42,10 @@ void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now
       [this, callback = std::move(callback), count = attempt_count_](auto outcome, TimePoint time) {
         auto& [record, is_stored, result] = outcome;
         is_stored_ = is_stored;
+        const bool was_finished = is_finished();
         adopt_record(std::move(record), time);
+        // The task does not say whether it has stored its failure.
+        if (!was_finished && record_.phase == RecordPhase::kFailed) retry_save(time);
         if (attempt_ && count == attempt_count_) callback(std::move(result), time);
         if (--task_count_ == 0) has_final_write_ = false;
       },
@@ -54,13 +55,14 @@ void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now
 IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      file_(std::make_shared<PartialFile>(record, RecordFile(context.store, record.id))) {
+      file_(std::make_shared<PartialFile>(record, RecordWriter(context.store))) {
   update_usage();
 }
 
-IncomingTransfer::IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now)
-    : StoredTransfer(context, loaded, now),
-      file_(std::make_shared<PartialFile>(std::move(loaded.record), std::move(loaded.file))),
+IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredRecord& stored,
+                                   TimePoint now)
+    : StoredTransfer(context, stored, now),
+      file_(std::make_shared<PartialFile>(record_, RecordWriter(context.store, record_))),
       is_stored_(true) {
   update_usage();
   // With one queue, a former directory that does not answer blocks only one storage worker.
@@ -119,25 +121,16 @@ void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
   if (has_new_phase && record_.phase == RecordPhase::kCompleted) raise_received_event();
   if (has_new_phase && record_.phase == RecordPhase::kFailed) {
     update_usage();
-    if (is_cancelled(record_)) {
-      is_cancellation_unreported_ = true;
-    } else {
-      raise_failed_event();
-    }
+    is_failure_unreported_ = true;
   }
   if (attempt_ && is_finished()) attempt_->buffer.reset();
   serve_stream_read(now);
   request_advance();
 }
 
-void IncomingTransfer::raise_failed_event() {
-  TransferError error{record_.failure};
-  if (record_.failure == TransferFailure::kSourceChanged) {
-    error.detail =
-        fmt::format("the {} bytes received stay in {} until they expire", record_.acknowledged.size,
-                    get_partial_path(record_.path, record_.id));
-  }
-  raise_event(make_failed_event(record_, error));
+void IncomingTransfer::report_hashing() {
+  ++attempt_->hashed_part_count;
+  attempt_->is_progress_due = true;
 }
 
 void IncomingTransfer::update_usage() {
@@ -222,7 +215,10 @@ void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
         if (!is_done && is_done.error().is_mount_missing)
           return defer_attempt(is_done.error(), time);
         if (!is_done) return fail_attempt(is_done.error());
-        if (!*is_done) return open_file(directory, time);
+        if (!*is_done) {
+          report_hashing();
+          return open_file(directory, time);
+        }
         mount_deadline_ = kNever;
         if (!is_finished()) accept_attempt(time);
       },
@@ -336,6 +332,7 @@ void IncomingTransfer::write_buffered_bytes(TimePoint now) {
 void IncomingTransfer::handle_write(const TransferResult<bool>& is_done, bool is_last,
                                     TimePoint now) {
   if (is_done && !*is_done) {
+    report_hashing();
     return run_file_task(
         std::mem_fn(&PartialFile::publish),
         [this](const TransferResult<bool>& result, TimePoint time) {
@@ -383,14 +380,19 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
     attempt.failure = is_reversible ? TransferFailure::kReceiverIoError : record_.failure;
   }
   if (attempt.failure) return TransferRejection{attempt.handle, attempt.failure, max_size};
-  if (!is_finished() && !attempt.accepted_prefix) return std::nullopt;
+  if (!is_finished() && !attempt.accepted_prefix && attempt.hashed_part_count == 0)
+    return std::nullopt;
   if (!is_finished() && is_acceptance_due) {
     return TransferAcceptance{attempt.handle, *attempt.accepted_prefix, attempt.expected_offset,
                               attempt.limit};
   }
-  return TransferProgress{attempt.handle, record_.acknowledged.size,
-                          attempt.limit,  attempt.final_digest.has_value(),
-                          is_finished(),  record_.acknowledged.hash};
+  return TransferProgress{attempt.handle,
+                          record_.acknowledged.size,
+                          attempt.limit,
+                          attempt.final_digest.has_value(),
+                          is_finished(),
+                          record_.acknowledged.hash,
+                          attempt.hashed_part_count};
 }
 
 void IncomingTransfer::handle_revocation() {
@@ -430,9 +432,9 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
         adopt_record(std::move(outcome.first), time);
         if (!handle_save_result(outcome.second)) return;
         delete_obsolete_bytes(time);
-        // A cancellation is reported only once it is durable.
-        if (std::exchange(is_cancellation_unreported_, false) && is_cancelled(record_)) {
-          raise_failed_event();
+        is_cancellation_unreported_ = false;
+        if (std::exchange(is_failure_unreported_, false)) {
+          context_.events.raise_stored_failure({make_final_incoming_event(record_)});
         }
       },
       now);

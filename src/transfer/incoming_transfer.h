@@ -16,7 +16,7 @@ class IncomingTransfer final : public StoredTransfer {
   /// Constructs a transfer that is stored when its first attempt starts.
   IncomingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
   /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
-  IncomingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now);
+  IncomingTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
   /// Returns whether an attempt exists and has neither completed nor failed.
@@ -77,6 +77,7 @@ class IncomingTransfer final : public StoredTransfer {
     TimePoint write_time = kDistantPast;  ///< When the last write started.
     TimePoint segment_time = kDistantPast;
     std::uint64_t received_end = 0;  ///< The largest end of a segment.
+    std::uint64_t hashed_part_count = 0;
     bool is_writing = false;
     bool is_acceptance_due = false;
     bool is_progress_due = false;
@@ -101,7 +102,8 @@ class IncomingTransfer final : public StoredTransfer {
   void store_confirmation(TimePoint now);
   /// Updates TransferContext::save_errors. Returns false if the save will be retried.
   bool handle_save_result(const Result<void>& result);
-  void raise_failed_event();
+  /// Counts a part of the file as hashed, which is progress for the sender.
+  void report_hashing();
   void serve_stream_read(TimePoint now);
   void restart_attempt();
   void mark_ended();
@@ -127,6 +129,7 @@ class IncomingTransfer final : public StoredTransfer {
   bool is_removal_due_ = false;  ///< `remove` awaits `is_partial_file_deleted_`.
   bool is_revoked_ = false;
   bool is_cancellation_unreported_ = false;
+  bool is_failure_unreported_ = false;  ///< The final failure awaits its commit.
   bool is_reading_ = false;
   bool is_stream_announced_ = false;
 };

@@ -4,23 +4,24 @@
 #include <optional>
 
 #include "roamlink/transfer_manager.h"
+#include "transfer/record_committer.h"
+#include "transfer/send_attempt.h"
 #include "transfer/source_inspection.h"
-#include "transfer/source_reader.h"
-#include "transfer/spool_writer.h"
 #include "transfer/stored_transfer.h"
-#include "transfer/transfer_buffers.h"
+#include "transfer/stream_input.h"
 
 namespace roamlink {
 
 /// The sending end of one transfer. It runs as a series of attempts, each on one connection.
-/// Progress and completion are raised only after the record that holds them has been saved.
+/// An offer, a final digest, progress and every result follow the commit of the record that holds
+/// them. outgoing_transfer.cc has the submission and the attempts, outgoing_result.cc the results.
 class OutgoingTransfer final : public StoredTransfer,
                                public std::enable_shared_from_this<OutgoingTransfer> {
  public:
-  /// Constructs a new transfer, which `submit` starts. If `record` is offered, it has an id marker.
+  /// Constructs a new transfer, which `submit` starts.
   OutgoingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
   /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
-  OutgoingTransfer(TransferContext& context, LoadedRecord loaded, TimePoint now);
+  OutgoingTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
 
   /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
   [[nodiscard]] bool submit();
@@ -28,18 +29,16 @@ class OutgoingTransfer final : public StoredTransfer,
   void store_submission(bool is_self_confirming, TimePoint now);
   /// See TransferManager::require_confirmation.
   void require_confirmation(TimePoint now);
-  /// See TransferManager::defer_failures.
-  void defer_failure() { defers_failure_ = true; }
   /// Ends this transfer if a new one of `version` must replace it. See TransferManager::queue_file.
   void remove_if_superseded(SourceVersion version, TimePoint now);
-  [[nodiscard]] bool needs_preparation() const {
-    return is_running_ && stage_ == Stage::kSubmitted;
-  }
+  [[nodiscard]] bool needs_preparation() const { return stage_ == Stage::kSubmitted; }
   /// Checks the source. Precondition: `needs_preparation()`.
   void prepare(TimePoint now);
-  [[nodiscard]] bool is_preparing() const { return is_running_ && stage_ == Stage::kPreparing; }
+  [[nodiscard]] bool is_preparing() const {
+    return stage_ == Stage::kPreparing || stage_ == Stage::kComparing;
+  }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
-  [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] bool is_running() const { return stage_ != Stage::kStopped; }
   /// Returns whether this is a queued file that resumes by itself once its source is readable and
   /// its record is writable.
   [[nodiscard]] bool is_blocked() const;
@@ -47,13 +46,11 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool try_unblock(bool is_source_readable);
   /// Called when the queue that `submit` asked for no longer holds this transfer.
   void mark_dequeued() { is_queued_ = false; }
-  [[nodiscard]] const std::shared_ptr<RecordFile>& get_record_file() const { return record_file_; }
-  /// Confirms a completed file or directory, and leaves the removal of its record to the caller.
-  /// Returns null, without any effect, if `confirm` must be used instead.
-  [[nodiscard]] std::shared_ptr<RecordFile> detach_record();
+  /// As `confirm`, for a file or directory whose removal the caller has added to the batcher.
+  void handle_shared_confirmation(TimePoint now);
   /// Returns whether a submission of the same source belongs to this transfer. A confirmed one may
   /// still owe an earlier submission its event.
-  [[nodiscard]] bool accepts_submission() const { return get_state() && !is_confirmed_; }
+  [[nodiscard]] bool accepts_submission() const { return get_state() && !committer_.is_removed(); }
 
   Result<std::size_t> write_stream(std::uint64_t offset, ByteView data, TimePoint now);
   Result<void> finish_stream(TimePoint now);
@@ -104,66 +101,50 @@ class OutgoingTransfer final : public StoredTransfer,
   void store_at_shutdown(TimePoint now) override;
 
  private:
-  enum class Stage : std::uint8_t { kSubmitted, kPreparing, kPrepared };
-
-  struct Attempt {
-    TransferHandle handle{};
-    TaskScope tasks;
-    TimePoint message_time;                ///< Of the next offer or query.
-    unsigned unanswered_count = 0;         ///< Messages since the last answer.
-    std::shared_ptr<SourceReader> reader;  ///< Null until the receiver accepts.
-    std::optional<SendBuffer> buffer;      ///< Empty until the prefix is verified.
-    std::uint64_t limit = 0;
-    bool is_reading = false;
-    std::optional<PrefixDigest> final_digest;
-    /// The receiver cannot deliver without `final_digest`, so the sender withholds it until it has
-    /// sent every byte and saved TransferRecord::may_be_delivered.
-    bool is_digest_released = false;
+  enum class Stage : std::uint8_t {
+    kStopped,    ///< Suspended, completed or failed.
+    kSubmitted,  ///< Awaits `prepare`.
+    kPreparing,  ///< Awaits the inspection of the source, and the commit of the record.
+    kPrepared,   ///< Awaits the peer, or has an attempt.
+    kComparing,  ///< The receiver has delivered it, perhaps before the latest submission.
   };
+  /// Only the inspection for a submission may replace a version that was never offered.
+  enum class InspectionKind : std::uint8_t { kNone, kResumption, kSubmission };
+  /// What the application knows about the peer's absence.
+  enum class Absence : std::uint8_t { kNone, kUnreported, kReported };
 
-  /// The application's bytes on their way to the spool file.
-  struct StreamInput {
-    Bytes pending;
-    std::uint64_t written_size = 0;
-    bool is_appending = false;
-    bool is_finished = false;
-    bool is_rewound = false;  ///< Accepted bytes were dropped, and no event has said so yet.
-    std::shared_ptr<SpoolWriter> writer;  ///< Used only by tasks. Null before the first append.
-  };
-
-  void start_inspection(bool is_final);
-  void handle_inspection(const Inspection& inspection, const Result<void>& result, TimePoint now);
-  void finish_preparation(TimePoint now);
-  /// Compares the source with the delivered bytes.
-  void start_comparison(bool is_repetition, TimePoint now);
-  /// Accepts a match only if no submission has followed the latest check of the source. The second
-  /// check reads the bytes again. Later ones compare only size and time, so that frequent
-  /// submissions cannot prevent a result.
-  void finish_comparison(const TransferResult<void>& result, bool is_repetition, TimePoint now);
-  void repeat_completion(const TransferResult<void>& verification, TimePoint now);
-  void start_sending(const TransferAcceptance& acceptance, TimePoint now);
-  void handle_chunk(TransferResult<SourceReader::Chunk> chunk, TimePoint now);
-  void prepare_digest_release(TimePoint now);
-  /// `flag_result` is that of storing TransferRecord::may_be_delivered.
-  void release_digest(const Result<void>& flag_result, TimePoint now);
-  void complete_stream(const PrefixDigest& delivered, TimePoint now);
-  void complete(const ContentHash& delivered_hash, TimePoint now);
-  void spool_input(TimePoint now);
-  void store_input_at_shutdown(TimePoint now);
-  /// Starts the next due inspection or save. If none is due, raises the events that awaited them.
+  [[nodiscard]] bool is_inspecting() const { return running_inspection_ != InspectionKind::kNone; }
+  void request_inspection(InspectionKind kind, TimePoint now);
+  void handle_inspection(const Inspection& inspection, TimePoint now);
+  /// Starts a commit if one is due. Otherwise continues with what awaited the commits.
   void save_record(TimePoint now);
-  void handle_record_saved(TransferRecord saved, const Result<void>& result, TimePoint now);
-  void fail(const TransferError& error, bool tells_peer, TimePoint now);
-  void register_if_blocked();
-  void mark_ended();
-  void remove_files(TimePoint now);
+  void handle_commit(const std::optional<TransferRecord>& previous, TimePoint now);
+  void spool_input(TimePoint now);
+  void start_sending(const TransferAcceptance& acceptance, TimePoint now);
+  void handle_read(const TransferResult<void>& result, TimePoint now);
+  /// Repeats the TransferProgressEvent while either end hashes the file.
+  void report_hashing(TimePoint now);
   void raise_writable_event();
   void raise_started_event();
+
+  // outgoing_result.cc
+  void complete_stream(const PrefixDigest& delivered, TimePoint now);
+  /// Records the delivery, and reports it once the source is known to have those bytes.
+  void complete(const PrefixDigest& delivered, bool compares_source, TimePoint now);
+  void finish_comparison(const TransferResult<void>& result, TimePoint now);
+  void handle_commit_error(const CommitError& error, TimePoint now);
+  void stop(TimePoint now);
+  void fail(const TransferError& error, bool tells_peer, TimePoint now);
+  void fail_resubmission(const TransferError& error, TimePoint now);
+  void fail_finally(const TransferError& error, bool tells_peer, TimePoint now);
+  /// Withholds the failure for `error` until the receiver has answered the abort, or has timed out.
+  void await_abort_confirmation(const TransferError& error);
+  /// Returns the withheld failure, if any.
+  std::optional<TransferError> take_provisional_error();
+  void report_provisional_error();
+  void register_if_blocked();
+  void mark_ended();
   void raise_completed_event();
-  [[nodiscard]] bool is_awaiting_answer() const;
-  /// Returns whether the delivered bytes may be older than the latest submission. A preparation
-  /// compares them.
-  [[nodiscard]] bool needs_source_comparison() const;
   [[nodiscard]] bool keeps_spool() const;
   /// Returns the error for a `reason` that does not come from the receiver.
   [[nodiscard]] TransferError make_unanswered_error(TransferFailure reason) const;
@@ -171,46 +152,28 @@ class OutgoingTransfer final : public StoredTransfer,
   /// kept for as long as that of a delivery.
   [[nodiscard]] bool has_expired_without_result() const;
 
-  std::shared_ptr<RecordFile> record_file_;  ///< Used only by tasks.
-  std::optional<TransferRecord> saved_record_;
-  std::unique_ptr<Attempt> attempt_;
-  StreamInput input_;
-  SyncToken sync_token_;  ///< Of a change that no task has taken yet.
-  /// Raised when it is durable, so that a cancelled transfer does not return after a crash. Also
-  /// holds a suspension that the receiver's answer may turn into a completion.
-  std::optional<TransferFailedEvent> cancellation_event_;
+  RecordCommitter committer_;
+  TaskScope inspection_tasks_{context_.storage, TransferId{}};
+  std::unique_ptr<StreamInput> input_;            ///< Null unless this is a stream.
+  std::unique_ptr<SendAttempt> attempt_;          ///< Null outside Stage::kPrepared.
+  std::unique_ptr<SourceComparison> comparison_;  ///< Null outside Stage::kComparing.
+  std::unique_ptr<TransferError> provisional_error_;
+  SyncToken sync_token_;                 ///< Of a submission that awaits its inspection.
   TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
+  TimePoint progress_time_;              ///< Of the latest progress event, or of the attempt.
+  Stage stage_ = Stage::kStopped;
+  InspectionKind running_inspection_ = InspectionKind::kNone;
+  InspectionKind due_inspection_ = InspectionKind::kNone;
+  Absence absence_ = Absence::kNone;
   bool is_queued_ = false;
-  bool is_running_ = false;
-  Stage stage_ = Stage::kSubmitted;
-  bool is_saving_ = false;
-  bool is_inspecting_ = false;  ///< Implies `is_saving_`.
-  bool is_inspection_due_ = false;
-  bool is_submission_unsaved_ = false;
-  bool is_comparing_ = false;
-  bool is_comparison_outdated_ = false;  ///< A submission has followed the start of its check.
-  bool is_retry_due_ = false;
   bool is_completion_due_ = false;
-  /// The receiver has reported the delivery since the transfer last started.
-  bool is_delivery_reported_ = false;
-  bool awaits_abort_confirmation_ = false;
   /// No attempt has opened the source since the latest submission, or since the record was loaded.
   bool is_source_unread_ = false;
   /// False while it has only resumed by itself, unless it was loaded as resubmitted.
   bool has_submission_ = false;
-  bool is_confirmed_ = false;
-  bool defers_failure_ = false;
-  bool was_stored_ = false;  ///< A save has succeeded.
-  /// Loaded as never offered, but an earlier run may have been unable to write the record.
-  bool may_have_unsaved_offer_ = false;
-  /// Completed by a release that did not store whether another file of the same `send` failed.
-  bool is_legacy_delivery_ = false;
   /// It was unblocked, and neither progress nor a failed check has followed. A source with a
   /// damaged block passes every check.
   bool has_retried_ = false;
-  bool needs_writable_record_ = false;  ///< The record caused the latest suspension.
-  bool has_waited_ = false;
-  bool is_interruption_raised_ = false;
 };
 
 }  // namespace roamlink

@@ -80,7 +80,7 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
   if (record_.phase == RecordPhase::kPublishing && record_.path != directory &&
       !check_directory(file_system)) {
     const Result<void> saved =
-        record_file_.get_store().prepare_directory(file_system, directory).and_then([&] {
+        record_writer_.get_store().prepare_directory(file_system, directory).and_then([&] {
           return save_directory(file_system, directory);
         });
     if (!saved) return tl::unexpected(to_receiver_error(saved.error()));
@@ -103,7 +103,7 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
 }
 
 Result<bool> PartialFile::open_file(FileSystem& file_system, const std::string& directory) {
-  Result<void> result = record_file_.get_store().prepare_directory(file_system, directory);
+  Result<void> result = record_writer_.get_store().prepare_directory(file_system, directory);
   if (result && record_.path != directory) {
     if (auto is_moved = move_to_directory(file_system, directory); !is_moved.value_or(false)) {
       return is_moved;
@@ -174,11 +174,11 @@ Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {
 }
 
 Result<void> PartialFile::reserve_space(FileSystem& file_system, std::uint64_t size) {
-  return record_file_.get_store().reserve_space(file_system, record_.id, record_.path, size);
+  return record_writer_.get_store().reserve_space(file_system, record_.id, record_.path, size);
 }
 
 void PartialFile::release_space(std::uint64_t size) {
-  record_file_.get_store().release_space(record_.id, size);
+  record_writer_.get_store().release_space(record_.id, size);
 }
 
 TransferResult<bool> PartialFile::append(FileSystem& file_system,
@@ -375,8 +375,7 @@ Result<bool> PartialFile::move_to_final_path(FileSystem& file_system, const Deli
 
 void PartialFile::save_rename_mount_id(FileSystem& file_system, std::uint64_t mount_id) {
   if (std::exchange(record_.rename_mount_id, mount_id) == mount_id) return;
-  // No sync is needed: the value has no meaning after a power loss.
-  std::ignore = record_file_.save(file_system, record_, SyncMode::kDeferred);
+  std::ignore = record_writer_.save(file_system, record_);
 }
 
 Result<void> PartialFile::sync_rename(FileSystem& file_system,
@@ -425,7 +424,7 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;
   record_.failure = failure;
-  const Result<void> saved = record_file_.save(file_system, record_);
+  const Result<void> saved = record_writer_.save(file_system, record_);
   if (!keeps_bytes) std::ignore = remove_bytes(file_system);
   return is_stored() ? saved : Result<void>();
 }
@@ -452,7 +451,7 @@ void PartialFile::remove(FileSystem& file_system) {
 }
 
 void PartialFile::remove_record(FileSystem& file_system) {
-  std::ignore = record_file_.remove(file_system);
+  std::ignore = record_writer_.remove(file_system);
 }
 
 TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,
@@ -477,7 +476,7 @@ TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,
 }
 
 Result<void> PartialFile::save_record(FileSystem& file_system, TransferRecord record) {
-  return record_file_.save(file_system, record).map([&] { record_ = std::move(record); });
+  return record_writer_.save(file_system, record).map([&] { record_ = std::move(record); });
 }
 
 Result<void> PartialFile::save_phase(FileSystem& file_system, RecordPhase phase) {

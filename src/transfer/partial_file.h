@@ -5,6 +5,7 @@
 
 #include "transfer/file_mover.h"
 #include "transfer/file_verifier.h"
+#include "transfer/record_writer.h"
 #include "transfer/spool_reader.h"
 #include "transfer/transfer_error.h"
 
@@ -21,12 +22,12 @@ Result<void> remove_partial_file(FileSystem& file_system, const TransferRecord& 
 /// file or at its final path. A file gets its name only after its bytes were read back and matched.
 class PartialFile {
  public:
-  PartialFile(TransferRecord record, RecordFile record_file)
-      : record_(std::move(record)), record_file_(std::move(record_file)) {}
+  PartialFile(TransferRecord record, RecordWriter record_writer)
+      : record_(std::move(record)), record_writer_(std::move(record_writer)) {}
 
   /// Returns the record as last saved.
   [[nodiscard]] const TransferRecord& get_record() const { return record_; }
-  [[nodiscard]] bool is_stored() const { return record_file_.is_stored(); }
+  [[nodiscard]] bool is_stored() const { return record_writer_.is_stored(); }
 
   /// Returns whether the acknowledged bytes are missing from `directory` because the file system
   /// that held them is no longer mounted there.
@@ -98,7 +99,7 @@ class PartialFile {
   [[nodiscard]] std::string get_path() const;
 
   TransferRecord record_;
-  RecordFile record_file_;
+  RecordWriter record_writer_;
   std::unique_ptr<File> file_;           ///< Null while closed.
   std::optional<ContentHasher> hasher_;  ///< Has a value while `file_` is not null.
   std::unique_ptr<Delivery> delivery_;

@@ -4,8 +4,8 @@
 #include <functional>
 #include <map>
 
-#include "transfer/record_file.h"
 #include "transfer/task_scope.h"
+#include "transfer/transfer_record.h"
 
 namespace roamlink {
 

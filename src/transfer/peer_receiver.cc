@@ -166,14 +166,11 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
     }
     if (record.phase >= RecordPhase::kCompleted) return std::nullopt;
   }
-  if (const UnreadRecords& unread = context_.unread_records;
-      stored == nullptr && unread.may_contain(offer.id)) {
-    // A new record would replace the unread one.
-    if (!unread.error)
-      return TransferError{TransferFailure::kReceiverIoError, "a newer release stored it"};
+  if (context_.load_error) {
+    // The transfer may be stored, and even delivered.
     return TransferError{context_.is_load_failure_persistent ? TransferFailure::kReceiverIoError
                                                              : TransferFailure::kPeerUnreachable,
-                         unread.error->message};
+                         context_.load_error->message};
   }
   if (!is_allowed_sender(settings, channel_.get_peer_name())) {
     return TransferError{TransferFailure::kRefused, "the sender is not allowed"};
@@ -226,13 +223,13 @@ void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError&
   if (std::ranges::find(refused_handles_, offer.handle) != refused_handles_.end()) return;
   if (refused_handles_.size() == kMaxAttemptCount) refused_handles_.erase(refused_handles_.begin());
   refused_handles_.push_back(offer.handle);
-  context_.events.emplace_back(make_failed_event(make_record(offer), error));
+  context_.events.raise_event(make_failed_event(make_record(offer), error));
 }
 
 void PeerReceiver::handle_abort(const TransferAbort& abort, std::uint64_t packet_number,
                                 TimePoint now) {
   const auto transfer = table_.find_transfer<IncomingTransfer>(abort.id);
-  if (!transfer && context_.unread_records.may_contain(abort.id)) return;
+  if (context_.load_error) return;
   if (!transfer || transfer->has_ended()) {
     unrecorded_abort_number_ = std::max(unrecorded_abort_number_, packet_number);
   }

@@ -1,5 +1,7 @@
 #include "transfer/record_inquirer.h"
 
+#include <algorithm>
+
 namespace roamlink {
 namespace {
 
@@ -53,7 +55,9 @@ RecordReply answer_record_query(const TransferContext& context, const TransferTa
   RecordReply reply{0, query};
   for (std::size_t index = 0; index < query.ids.size(); ++index) {
     const TransferId id = query.ids[index];
-    if (table.find_transfer<OutgoingTransfer>(id) || context.unread_records.may_contain(id)) {
+    if (table.find_transfer<OutgoingTransfer>(id) || context.load_error ||
+        std::ranges::any_of(context.reserved_records,
+                            [id](const auto& entry) { return entry.second.id == id; })) {
       reply.stored_mask |= std::uint64_t{1} << index;
     }
   }

@@ -8,19 +8,17 @@ namespace roamlink {
 
 Inspection inspect_record(FileSystem& file_system, const TransferRecord& record,
                           bool is_submission) {
-  const bool needs_save = !record.is_inspected || is_submission;
-  if (record.kind == TransferKind::kStream) return {record, std::nullopt, needs_save};
+  if (record.kind == TransferKind::kStream) return {record};
   const TransferResult<TransferRecord> source = inspect_source(file_system, record);
   // The receiver's answer decides whether a queued resubmission needs its source.
   if (!source && record.is_resubmitted && !is_submission) return {record};
-  // If the process ends before it reports the error, the next start tries again.
-  if (!source) return {record, source.error(), needs_save};
+  if (!source) return {record, source.error()};
   const bool is_replaceable = !record.is_inspected || (is_submission && !record.is_offered);
   if (!is_replaceable && std::tie(source->kind, source->size, source->source_stamp) !=
                              std::tie(record.kind, record.size, record.source_stamp)) {
     return {record, TransferError{TransferFailure::kSourceChanged}};
   }
-  return {*source, std::nullopt, needs_save};
+  return {*source};
 }
 
 }  // namespace roamlink

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roamlink/transfer_storage.h"
 #include "transfer/transfer_error.h"
 
 namespace roamlink {
@@ -8,7 +9,6 @@ namespace roamlink {
 struct Inspection {
   TransferRecord record;  ///< Updated with the source's metadata.
   std::optional<TransferError> error;
-  bool needs_save = false;
 };
 
 /// Blocks. A submission by the application replaces a version that no receiver was offered; any

@@ -12,9 +12,9 @@ StoredTransfer::StoredTransfer(TransferContext& context, TransferRecord record,
       activity_time_(activity_time),
       peer_id_(compute_device_id(record_.peer)) {}
 
-StoredTransfer::StoredTransfer(TransferContext& context, const LoadedRecord& loaded, TimePoint now)
-    : StoredTransfer(context, loaded.record,
-                     now - (context.store->get_uptime() - loaded.save_uptime)) {}
+StoredTransfer::StoredTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now)
+    : StoredTransfer(context, stored.record,
+                     now - (context.store->get_uptime() - stored.save_uptime)) {}
 
 std::optional<TransferStatus> StoredTransfer::get_status(TimePoint now) const {
   const std::optional<TransferState> state = get_state();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/time_util.h"
-#include "transfer/record_file.h"
 #include "transfer/task_scope.h"
 #include "transfer/transfer_context.h"
 
@@ -40,7 +39,7 @@ class RateMeter {
 class StoredTransfer {
  public:
   StoredTransfer(TransferContext& context, TransferRecord record, TimePoint activity_time);
-  StoredTransfer(TransferContext& context, const LoadedRecord& loaded, TimePoint now);
+  StoredTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
   StoredTransfer(const StoredTransfer&) = delete;
   StoredTransfer& operator=(const StoredTransfer&) = delete;
   virtual ~StoredTransfer() = default;
@@ -83,7 +82,7 @@ class StoredTransfer {
 
  protected:
   void request_advance() { context_.ready_peers.insert(peer_id_); }
-  void raise_event(TransferEvent event) { context_.events.push_back(std::move(event)); }
+  void raise_event(TransferEvent event) { context_.events.raise_event(std::move(event)); }
 
   TransferContext& context_;
   TransferRecord record_;

@@ -3,7 +3,6 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
-#include <list>
 #include <map>
 #include <vector>
 
@@ -14,6 +13,7 @@
 #include "roamlink/tuning.h"
 #include "transfer/partial_file_remover.h"
 #include "transfer/record_batcher.h"
+#include "transfer/transfer_event_queue.h"
 #include "wire/transfer_messages.h"
 
 namespace roamlink {
@@ -46,17 +46,12 @@ struct RetiredTransfers {
   std::uint64_t insertion_count = 0;
 };
 
-/// The removal of an outgoing transfer's record, and the event that follows it.
+/// A change that removes outgoing records or failures, and that is repeated until it succeeds.
 struct RecordRemoval {
-  std::shared_ptr<RecordFile> file;
-  std::optional<TransferFailedEvent> event;
-  std::string spool_path;  ///< Of a stream.
-};
-
-/// The removal of the records of confirmed outgoing transfers, all or none.
-struct Confirmation {
-  std::vector<TransferId> ids;
-  std::vector<std::shared_ptr<RecordFile>> files;
+  StoreChange change;
+  std::vector<StoredFailure> events;  ///< Raised after the commit.
+  std::string spool_path;             ///< Of a stream.
+  bool is_stored = true;              ///< False if no restart can find what it removes.
 };
 
 /// The TransferRecord::submission_index and the id of an outgoing transfer.
@@ -72,20 +67,22 @@ struct TransferContext {
   RecordBatcher batcher{storage, store};
   PartialFileRemover partial_file_remover{storage};
   SyncToken sync_token = std::make_shared<std::monostate>();
-  UnreadRecords unread_records;
+  /// While the database cannot be loaded, any transfer may be stored there.
+  std::optional<Error> load_error;
   bool is_load_failure_persistent = false;
   std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.
   std::deque<std::pair<RecordRemoval, Error>> failed_removals;
-  std::deque<std::pair<Confirmation, Error>> failed_confirmations;
+  /// Of the latest submission that could not be stored, until a sync has reported it.
+  std::optional<Error> submission_error;
+  /// The records in RecordPhase::kReserved, by their name.
+  std::map<std::string, TransferRecord> reserved_records;
   /// The finished incoming transfers whose partial file could not be deleted.
   absl::btree_set<TransferId> failed_deletions;
   /// Includes each transfer for which OutgoingTransfer::is_blocked is true.
   absl::btree_set<QueueKey> blocked_transfers;
   std::map<DeviceId, RetiredTransfers> retired_transfers;
 
-  std::list<TransferEvent> events;
-  /// The newest TransferCompletedEvent of each transfer in `events`.
-  std::map<TransferId, std::list<TransferEvent>::iterator> completion_events;
+  TransferEventQueue events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
   std::deque<TransferId> ended_transfers;
   std::map<DeviceId, SenderUsage> sender_usage;

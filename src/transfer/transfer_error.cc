@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "transfer/partial_path.h"
+
 namespace roamlink {
 namespace {
 
@@ -38,7 +40,7 @@ constexpr FailureText kUnknownResultExpiryText{
     "it expired without an answer, and the receiver may have delivered it",
     "send again, which makes no second copy"};
 constexpr FailureText kUnwritableRecordText{
-    "the sender cannot update its record in the state directory",
+    "the sender cannot store its record in the state directory",
     "make that writable or free space there"};
 constexpr FailureText kMissingMountText{"the file system with its partial file is not mounted",
                                         "mount it to resume"};
@@ -62,6 +64,20 @@ TransferFailedEvent make_failed_event(const TransferRecord& record, const Transf
   if (!error.detail.empty()) message += fmt::format(" ({})", escape_transfer_name(error.detail));
   if (!text.remedy.empty()) message += fmt::format("; {}", text.remedy);
   return {record.id, record.direction, error.reason, std::move(message), record.peer, record.name};
+}
+
+TransferFailedEvent make_final_incoming_event(const TransferRecord& record) {
+  TransferError error{record.failure};
+  if (record.failure == TransferFailure::kSourceChanged) {
+    error.detail = fmt::format("the {} bytes received stay in {} until they expire",
+                               record.acknowledged.size, get_partial_path(record.path, record.id));
+  }
+  return make_failed_event(record, error);
+}
+
+Error make_save_error(const TransferRecord& record, const Error& cause) {
+  return {ErrorCode::kIo, fmt::format(R"(cannot store the transfer of "{}": {})",
+                                      escape_transfer_name(record.name), cause.message)};
 }
 
 }  // namespace roamlink

@@ -3,7 +3,8 @@
 #include <string>
 #include <tl/expected.hpp>
 
-#include "transfer/record_file.h"
+#include "roamlink/error.h"
+#include "transfer/transfer_record.h"
 
 namespace roamlink {
 
@@ -34,5 +35,11 @@ using TransferResult = tl::expected<Value, TransferError>;
 
 [[nodiscard]] TransferFailedEvent make_failed_event(const TransferRecord& record,
                                                     const TransferError& error);
+
+/// Returns the event of an incoming `record` in RecordPhase::kFailed.
+[[nodiscard]] TransferFailedEvent make_final_incoming_event(const TransferRecord& record);
+
+/// Returns the error with which Endpoint::sync_transfers reports that `record` is not stored.
+[[nodiscard]] Error make_save_error(const TransferRecord& record, const Error& cause);
 
 }  // namespace roamlink

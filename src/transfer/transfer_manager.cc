@@ -10,6 +10,7 @@
 #include "crypto/certificate.h"
 #include "transfer/expiry_timer.h"
 #include "transfer/file_names.h"
+#include "transfer/legacy_records.h"
 #include "transfer/partial_path.h"
 #include "transfer/peer_session.h"
 #include "transfer/record_removal.h"
@@ -20,7 +21,7 @@ namespace {
 
 /// Describing this many transfers takes about a millisecond.
 constexpr std::size_t kTransferPageSize = 1024;
-/// The loads that the start tries before it leaves unreadable records to the retry timer.
+/// The loads that the start tries before it leaves an unreadable database to the retry timer.
 constexpr int kInitialLoadCount = 3;
 /// Unreadable sources, and records that could not be loaded or saved, are tried again at this
 /// interval.
@@ -52,6 +53,27 @@ TransferRecord make_file_record(std::string_view peer, std::string_view path,
           .is_inspected = false};
 }
 
+bool is_outgoing_file(const TransferRecord& record) {
+  return record.direction == TransferDirection::kOutgoing && record.kind != TransferKind::kStream;
+}
+
+/// The removal of the records of completed outgoing files, all or none.
+struct Confirmation {
+  StoreChange change;
+  std::vector<std::shared_ptr<OutgoingTransfer>> files;
+};
+
+Confirmation prepare_confirmation(const TransferTable& table, std::span<const TransferId> ids) {
+  Confirmation confirmation;
+  for (const TransferId id : ids) {
+    auto file = table.find_transfer<OutgoingTransfer>(id);
+    if (!file || !file->is_confirmable() || !is_outgoing_file(file->get_record())) continue;
+    confirmation.change.removed_ids.push_back(id);
+    confirmation.files.push_back(std::move(file));
+  }
+  return confirmation;
+}
+
 }  // namespace
 
 class TransferManager::Implementation {
@@ -61,15 +83,12 @@ class TransferManager::Implementation {
       : context_{settings, tuning, storage, random}, connector_(connector), latest_time_(now) {
     std::string& directory = context_.settings.receive_directory;
     while (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
-    std::vector<LoadedRecord> records;
-    for (int count = 0; count == 0 || (context_.unread_records.error && count < kInitialLoadCount);
-         ++count) {
-      std::ranges::move(
-          load_records(storage.get_file_system(), context_.store, context_.unread_records),
-          std::back_inserter(records));
+    Result<StoreRows> rows = context_.store->load_rows(storage.get_file_system());
+    for (int count = 1; !rows && count < kInitialLoadCount; ++count) {
+      rows = context_.store->load_rows(storage.get_file_system());
     }
-    for (LoadedRecord& loaded : records) restore_transfer(std::move(loaded), now);
-    if (context_.unread_records.error) retry_time_ = now + kStorageRetryInterval;
+    restore_rows(std::move(rows), now);
+    if (context_.load_error) retry_time_ = now + kStorageRetryInterval;
     expiry_timer_.emplace(context_, table_, now);
   }
 
@@ -88,10 +107,10 @@ class TransferManager::Implementation {
     std::shared_ptr<OutgoingTransfer> transfer = table_.find_equivalent(record);
     if (transfer && version) transfer->remove_if_superseded(*version, now);
     if (!transfer || !transfer->accepts_submission()) {
-      if (const std::optional<Error>& error = context_.unread_records.error) {
+      if (const std::optional<Error>& error = context_.load_error) {
         return make_error(ErrorCode::kIo,
-                          fmt::format("a stored transfer is unreadable, so a new one could deliver "
-                                      "a second copy: {}; repair or delete that path",
+                          fmt::format("the stored transfers cannot be loaded, so a new one could "
+                                      "deliver a second copy: {}",
                                       error->message));
       }
       if (table_.is_full_of_outgoing()) {
@@ -99,7 +118,7 @@ class TransferManager::Implementation {
                           fmt::format("{} transfers are stored; confirm or cancel some",
                                       kMaxStoredTransferCount));
       }
-      apply_id_marker(record, version);
+      apply_reserved_id(record, version, now);
       record.submission_index = ++latest_submission_index_;
       transfer = std::make_shared<OutgoingTransfer>(context_, record, now);
       table_.insert_transfer(transfer);
@@ -110,24 +129,31 @@ class TransferManager::Implementation {
   }
 
   void request_sync(SyncCallback callback) {
+    remove_taken_failures(latest_time_);
     pending_syncs_.emplace_back(
         std::exchange(context_.sync_token, std::make_shared<std::monostate>()),
         std::move(callback));
   }
 
-  [[nodiscard]] Result<void> check_confirmations() const {
-    if (context_.failed_confirmations.empty()) return {};
-    return make_error(ErrorCode::kIo, context_.failed_confirmations.front().second.message);
+  [[nodiscard]] std::optional<TransferEvent> poll_event() {
+    std::optional<TransferEvent> event = context_.events.poll_event();
+    while (event && !has_external_queue_ && std::holds_alternative<TransferFailedEvent>(*event) &&
+           !context_.events.take_failure(std::get<TransferFailedEvent>(*event))) {
+      event = context_.events.poll_event();
+    }
+    return event;
   }
 
+  void use_external_event_queue() { has_external_queue_ = true; }
+
   void reserve_record_space(TimePoint now) {
-    tasks_.run_task(std::bind_front(&TransferStore::prepare_delivery_flag, context_.store), now);
-    tasks_.run_task(std::bind_front(&TransferStore::create_spare_file, context_.store), now);
+    tasks_.run_task(std::bind_front(&TransferStore::keep_space_reserve, context_.store), now);
   }
 
   void store_at_shutdown(TimePoint now) {
     for (const auto& [id, transfer] : table_.get_transfers()) transfer->store_at_shutdown(now);
-    retry_removals(context_.failed_removals.size());
+    retry_removals(context_.failed_removals.size(), now);
+    remove_taken_failures(now);
     context_.batcher.flush(now);
     expiry_timer_->save_uptime(now);
   }
@@ -190,11 +216,13 @@ class TransferManager::Implementation {
   void advance(TimePoint now) {
     latest_time_ = now;
     expiry_timer_->advance(now);
+    remove_taken_failures(now);
     context_.batcher.advance(now);
     while (auto callback = context_.storage.poll_callback(now)) (*callback)(now);
     retry_storage(now);
     for (; is_sync_finished(); pending_syncs_.pop_front()) {
       pending_syncs_.front().second(check_saves());
+      if (pending_syncs_.size() == 1) context_.submission_error.reset();
     }
     if (context_.aborts.empty() && timers_.empty() && context_.ready_peers.empty() &&
         context_.ended_transfers.empty()) {
@@ -220,7 +248,8 @@ class TransferManager::Implementation {
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     if (!context_.ready_peers.empty() || !context_.aborts.empty() ||
-        context_.batcher.is_batch_due() || is_sync_finished()) {
+        context_.batcher.is_batch_due() || context_.events.has_obsolete_failures() ||
+        is_sync_finished()) {
       return latest_time_;
     }
     const TimePoint timeout =
@@ -236,24 +265,25 @@ class TransferManager::Implementation {
     TimePoint timeout = kNever;
   };
 
-  /// Gives a new `record` the id of its marker, if any, unless `version` supersedes that transfer.
-  void apply_id_marker(TransferRecord& record, std::optional<SourceVersion> version) {
-    UnreadRecords& unread = context_.unread_records;
-    const auto marker = unread.markers.extract(compute_submission_key(record));
-    if (!marker) return;
-    TransferRecord marked_record = record;
-    marked_record.id = marker.mapped();
-    marked_record.is_offered = marked_record.may_be_delivered = true;
-    const auto delivered = unread.version_markers.extract(make_marker_name(marked_record));
-    if (version && delivered &&
-        delivered.mapped() !=
-            make_version_marker_name(delivered.key(), version->size, version->modification_stamp)) {
-      const auto file = std::make_shared<RecordFile>(context_.store, marked_record.id);
-      file->adopt_marker(marked_record);
-      enqueue_removal(context_, {file}, context_.sync_token);
-    } else {
-      record = std::move(marked_record);
+  /// Gives a new `record` its reserved id, if any, unless `version` supersedes that transfer.
+  void apply_reserved_id(TransferRecord& record, std::optional<SourceVersion> version,
+                         TimePoint now) {
+    if (context_.reserved_records.empty()) return;
+    const auto entry = context_.reserved_records.extract(compute_submission_key(record));
+    if (!entry) return;
+    const TransferRecord& reserved = entry.mapped();
+    if (version && reserved.is_inspected &&
+        (version->size != reserved.size || version->modification_stamp != reserved.source_stamp)) {
+      return enqueue_removal(context_, {{.removed_ids = {reserved.id}}}, context_.sync_token, now);
     }
+    record.id = reserved.id;
+    record.is_offered = record.may_be_delivered = true;
+  }
+
+  void remove_taken_failures(TimePoint now) {
+    if (!context_.events.has_obsolete_failures()) return;
+    enqueue_removal(context_, {{.removed_failures = context_.events.take_obsolete_failures()}},
+                    context_.sync_token, now);
   }
 
   [[nodiscard]] bool is_sync_finished() const {
@@ -262,6 +292,7 @@ class TransferManager::Implementation {
 
   /// Fails if a submission, a cancellation or a confirmation is not durable.
   [[nodiscard]] Result<void> check_saves() const {
+    if (context_.submission_error) return tl::unexpected(*context_.submission_error);
     if (!context_.failed_removals.empty()) {
       return make_error(ErrorCode::kIo, context_.failed_removals.front().second.message);
     }
@@ -270,82 +301,81 @@ class TransferManager::Implementation {
       if (incoming && incoming->is_delivery_undecided()) continue;
       const TransferRecord& record = table_.find_transfer(id)->get_record();
       if (record.phase == RecordPhase::kCompleted && !record.is_resubmitted) continue;
-      return make_error(ErrorCode::kIo,
-                        fmt::format(R"(cannot store the transfer of "{}": {})",
-                                    escape_transfer_name(record.name), error.message));
+      return tl::unexpected(make_save_error(record, error));
     }
-    return check_confirmations();
+    return {};
   }
 
   void retry_storage(TimePoint now) {
     if (now >= retry_time_) {
       retry_time_ = kNever;
-      if (context_.unread_records.error && !is_loading_) repeat_load(now);
+      if (context_.load_error && !is_loading_) repeat_load(now);
       for (const auto& [id, error] : context_.save_errors | std::views::take(kMaxSaveRetryCount)) {
         table_.find_transfer(id)->retry_save(now);
       }
-      retry_removals(kMaxSaveRetryCount);
+      retry_removals(kMaxSaveRetryCount, now);
       for (const TransferId id : std::exchange(context_.failed_deletions, {})) {
         const auto transfer = table_.find_transfer<IncomingTransfer>(id);
         if (transfer) transfer->delete_obsolete_bytes(now);
       }
       resumption_monitor_.check_transfers(now);
     }
-    if (context_.unread_records.error || !context_.save_errors.empty() ||
+    if (context_.load_error || !context_.save_errors.empty() ||
         !context_.blocked_transfers.empty() || !context_.failed_removals.empty() ||
-        !context_.failed_confirmations.empty() || !context_.failed_deletions.empty()) {
+        !context_.failed_deletions.empty()) {
       retry_time_ = std::min(retry_time_, now + kStorageRetryInterval);
     }
   }
 
-  void retry_removals(std::size_t max_count) {
+  void retry_removals(std::size_t max_count, TimePoint now) {
     auto& removals = context_.failed_removals;
     for (; max_count > 0 && !removals.empty(); --max_count, removals.pop_front()) {
-      enqueue_removal(context_, std::move(removals.front().first), context_.sync_token);
-    }
-    for (const auto& [confirmation, error] : std::exchange(context_.failed_confirmations, {})) {
-      enqueue_confirmation(context_, confirmation);
+      enqueue_removal(context_, std::move(removals.front().first), context_.sync_token, now);
     }
   }
 
   void repeat_load(TimePoint now) {
     is_loading_ = true;
     tasks_.run_task(
-        [store = context_.store, previous = context_.unread_records](FileSystem& file_system) {
-          UnreadRecords unread = previous;
-          auto records = load_records(file_system, store, unread);
-          return std::pair(std::make_shared<decltype(records)>(std::move(records)), unread);
-        },
-        [this](auto outcome, TimePoint time) {
+        std::bind_front(&TransferStore::load_rows, context_.store),
+        [this](Result<StoreRows> rows, TimePoint time) {
           is_loading_ = false;
           context_.is_load_failure_persistent = true;
-          context_.unread_records = std::move(outcome.second);
-          for (LoadedRecord& loaded : *outcome.first) restore_transfer(std::move(loaded), time);
+          restore_rows(std::move(rows), time);
         },
         now);
   }
 
-  void restore_transfer(LoadedRecord loaded, TimePoint now) {
-    if (table_.find_transfer(loaded.record.id)) return;
-    latest_submission_index_ = std::max(latest_submission_index_, loaded.record.submission_index);
-    if (loaded.record.direction == TransferDirection::kIncoming) {
-      table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, std::move(loaded), now));
+  void restore_rows(Result<StoreRows> rows, TimePoint now) {
+    context_.load_error = rows ? std::nullopt : std::optional(rows.error());
+    if (!rows) return;
+    std::ranges::sort(rows->failures, {}, &StoredFailure::sequence);
+    for (const StoredFailure& failure : rows->failures) {
+      context_.events.restore_failure(failure, /*is_raised=*/!context_.settings.is_temporary);
+    }
+    for (StoredRecord& stored : rows->records) restore_transfer(stored, now);
+  }
+
+  void restore_transfer(StoredRecord& stored, TimePoint now) {
+    TransferRecord& record = stored.record;
+    if (record.phase == RecordPhase::kReserved) {
+      context_.reserved_records.emplace(record.name, record);
       return;
     }
-    if (loaded.record.lacks_trailer && loaded.record.kind != TransferKind::kStream) {
-      loaded.record.is_self_confirming = context_.settings.uses_queue_file;
+    if (record.direction == TransferDirection::kIncoming) {
+      return table_.insert_transfer(std::make_shared<IncomingTransfer>(context_, stored, now));
     }
-    const bool should_resume =
-        context_.settings.resumes_stored_transfers &&
-        (loaded.record.phase == RecordPhase::kTransferring || loaded.record.is_resubmitted);
-    const bool is_stored = loaded.file.is_stored();
-    const auto transfer = std::make_shared<OutgoingTransfer>(context_, std::move(loaded), now);
+    latest_submission_index_ = std::max(latest_submission_index_, record.submission_index);
+    if (record.is_legacy && record.kind != TransferKind::kStream) {
+      record.is_self_confirming = context_.settings.uses_queue_file;
+    }
+    const auto transfer = std::make_shared<OutgoingTransfer>(context_, stored, now);
     table_.insert_transfer(transfer);
-    if (!is_stored) transfer->retry_save(now);
-    if (should_resume) enqueue_transfer(transfer, now);
-    if (transfer->needs_abort()) {
-      context_.aborts.push_back({transfer, transfer->get_record().failure});
+    if (context_.settings.resumes_stored_transfers &&
+        (record.phase == RecordPhase::kTransferring || record.is_resubmitted)) {
+      enqueue_transfer(transfer, now);
     }
+    if (transfer->needs_abort()) context_.aborts.push_back({transfer, record.failure});
   }
 
   void enqueue_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
@@ -387,11 +417,12 @@ class TransferManager::Implementation {
   absl::flat_hash_map<DeviceId, SessionEntry> sessions_;
   absl::btree_set<std::pair<TimePoint, DeviceId>> timers_;
   TimePoint latest_time_;
-  TaskScope tasks_{context_.storage, TransferId{}};
+  TaskScope tasks_{context_.storage, kCommitQueueId};
   std::deque<std::pair<std::weak_ptr<std::monostate>, SyncCallback>> pending_syncs_;
   std::uint64_t latest_submission_index_ = 0;
   TimePoint retry_time_ = kNever;
   bool is_loading_ = false;
+  bool has_external_queue_ = false;
   ResumptionMonitor resumption_monitor_{context_, table_,
                                         std::bind_front(&Implementation::enqueue_transfer, this)};
   std::optional<ExpiryTimer> expiry_timer_;  ///< Has a value once the records are loaded.
@@ -484,49 +515,33 @@ Result<void> TransferManager::confirm_transfer(TransferId id, TimePoint now) {
 }
 
 void TransferManager::confirm_transfers(std::span<const TransferId> ids, TimePoint now) {
-  Confirmation confirmation;
+  TransferContext& context = implementation_->get_context();
+  const auto [change, files] = prepare_confirmation(implementation_->get_table(), ids);
+  if (!files.empty()) enqueue_removal(context, {change}, context.sync_token, now);
+  for (const auto& file : files) file->handle_shared_confirmation(now);
   for (const TransferId id : ids) {
     const auto transfer = implementation_->get_table().find_transfer(id);
-    if (!transfer || !transfer->is_confirmable()) continue;
-    auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
-    if (auto file = outgoing != nullptr ? outgoing->detach_record() : nullptr) {
-      confirmation.files.push_back(std::move(file));
-      confirmation.ids.push_back(id);
-    } else {
+    if (transfer && transfer->is_confirmable() && !is_outgoing_file(transfer->get_record())) {
       transfer->confirm(now);
     }
   }
-  if (!confirmation.ids.empty()) enqueue_confirmation(implementation_->get_context(), confirmation);
 }
 
 void TransferManager::try_confirm_files(std::span<const TransferId> ids, SyncCallback callback) {
-  Confirmation confirmation;
-  std::vector<std::shared_ptr<OutgoingTransfer>> transfers;
-  for (const TransferId id : ids) {
-    auto transfer = implementation_->get_table().find_transfer<OutgoingTransfer>(id);
-    if (!transfer || !transfer->is_confirmable()) continue;
-    if (transfer->get_record().kind == TransferKind::kStream) continue;
-    confirmation.ids.push_back(id);
-    confirmation.files.push_back(transfer->get_record_file());
-    transfers.push_back(std::move(transfer));
-  }
-  enqueue_confirmation_attempt(implementation_->get_context(), confirmation,
-                               [transfers = std::move(transfers), callback = std::move(callback)](
-                                   const Result<void>& result, TimePoint time) {
-                                 for (const auto& transfer : transfers) {
-                                   if (transfer->has_ended()) continue;
-                                   if (result) {
-                                     std::ignore = transfer->detach_record();
-                                   } else {
-                                     transfer->retry_save(time);  // Clears the stored commit id.
-                                   }
-                                 }
-                                 callback(result);
-                               });
-}
-
-Result<void> TransferManager::check_confirmations() const {
-  return implementation_->check_confirmations();
+  TransferContext& context = implementation_->get_context();
+  const Confirmation confirmation = prepare_confirmation(implementation_->get_table(), ids);
+  context.batcher.add_change(
+      confirmation.change, [&context, confirmation, callback = std::move(callback),
+                            token = context.sync_token](const CommitResult& result, TimePoint now) {
+        if (!result && !result.error().may_be_committed) {
+          return callback(tl::unexpected(result.error().error));
+        }
+        if (!result)
+          context.failed_removals.emplace_back(RecordRemoval{confirmation.change},
+                                               result.error().error);
+        for (const auto& file : confirmation.files) file->handle_shared_confirmation(now);
+        callback({});
+      });
 }
 
 void TransferManager::require_confirmation(std::span<const TransferId> ids, TimePoint now) {
@@ -539,17 +554,20 @@ void TransferManager::require_confirmation(std::span<const TransferId> ids, Time
 void TransferManager::defer_failures(std::span<const TransferId> ids) {
   for (const TransferId id : ids) {
     const auto transfer = implementation_->get_table().find_transfer<OutgoingTransfer>(id);
-    if (transfer) transfer->defer_failure();
+    if (transfer) implementation_->get_context().events.defer_failure(id);
   }
 }
 
-void TransferManager::defer_all_failures() {
-  for (const auto& [id, transfer] : implementation_->get_table().get_transfers()) {
-    auto* const outgoing = dynamic_cast<OutgoingTransfer*>(transfer.get());
-    if (outgoing != nullptr && outgoing->get_record().kind != TransferKind::kStream) {
-      outgoing->defer_failure();
-    }
-  }
+void TransferManager::use_external_event_queue() { implementation_->use_external_event_queue(); }
+
+bool TransferManager::take_failure(const TransferFailedEvent& event) {
+  return implementation_->get_context().events.take_failure(event);
+}
+
+std::string TransferManager::get_storage_error() const {
+  const TransferContext& context = implementation_->get_context();
+  if (!context.load_error) return context.store->get_damage_report();
+  return "the stored transfers cannot be loaded: " + context.load_error->message;
 }
 
 void TransferManager::request_sync(SyncCallback callback) {
@@ -637,19 +655,6 @@ void TransferManager::advance(TimePoint now) { implementation_->advance(now); }
 
 TimePoint TransferManager::get_next_timeout() const { return implementation_->get_next_timeout(); }
 
-std::optional<TransferEvent> TransferManager::poll_event() {
-  TransferContext& context = implementation_->get_context();
-  std::list<TransferEvent>& events = context.events;
-  if (events.empty()) return std::nullopt;
-  if (const auto* completion = std::get_if<TransferCompletedEvent>(&events.front())) {
-    const auto entry = context.completion_events.find(completion->transfer);
-    if (entry != context.completion_events.end() && entry->second == events.begin()) {
-      context.completion_events.erase(entry);
-    }
-  }
-  TransferEvent event = std::move(events.front());
-  events.pop_front();
-  return event;
-}
+std::optional<TransferEvent> TransferManager::poll_event() { return implementation_->poll_event(); }
 
 }  // namespace roamlink

@@ -2,24 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <array>
+#include <algorithm>
 
 #include "transfer/file_names.h"
-#include "transfer/file_operations.h"
+#include "transfer/legacy_records.h"
+#include "transfer/partial_path.h"
+#include "transfer/space_reserve.h"
 
 namespace roamlink {
 namespace {
 
-constexpr std::uint32_t kUptimeMagic = 0x524c5550;  // "RLUP"
-constexpr std::uint8_t kUptimeVersion = 1;
-/// Whole seconds, and their complement as a check. Version 0 has nothing else.
-constexpr std::size_t kUptimeValueSize = 2 * sizeof(std::uint32_t);
-using UptimeBytes =
-    std::array<std::uint8_t, sizeof(kUptimeMagic) + sizeof(kUptimeVersion) + kUptimeValueSize>;
 /// A file occupies whole blocks, which commonly have this size.
 constexpr std::uint64_t kBlockSize = 4096;
-/// The record directory and about 60 records.
-constexpr std::uint64_t kSpareFileSize = 64 * kBlockSize;
 
 }  // namespace
 
@@ -29,106 +23,156 @@ void TransferStore::raise_uptime(Duration uptime) {
   }
 }
 
-Duration TransferStore::read_uptime(FileSystem& file_system) const {
-  UptimeBytes bytes{};
-  const std::size_t size = file_system.open_file(get_uptime_path(), OpenMode::kRead)
-                               .and_then([&](const auto& file) { return file->read(0, bytes); })
-                               .value_or(0);
-  ByteReader reader(bytes);
-  if (size != kUptimeValueSize && (reader.read<std::uint32_t>() != kUptimeMagic ||
-                                   reader.read<std::uint8_t>() != kUptimeVersion)) {
-    return {};
+std::map<std::string, DirectoryIdentity> TransferStore::get_directory_identities() {
+  const std::scoped_lock lock(mutex_);
+  return directory_identities_;
+}
+
+std::string TransferStore::get_damage_report() {
+  if (!has_damage_report_) return {};
+  const std::scoped_lock lock(mutex_);
+  return damage_report_;
+}
+
+void TransferStore::publish_damage_report() {
+  std::string report = database_.take_damage_report();
+  if (report.empty()) return;
+  const std::scoped_lock lock(mutex_);
+  damage_report_ = std::move(report);
+  has_damage_report_ = true;
+}
+
+Result<StoreRows> TransferStore::load_rows(FileSystem& file_system) {
+  const std::scoped_lock database_lock(database_mutex_);
+  Result<StoreRows> rows = database_.load_rows(file_system);
+  load_result_ =
+      rows.and_then([&](StoreRows& loaded) { return migrate_legacy_records(file_system, loaded); });
+  publish_damage_report();
+  if (!load_result_) return tl::unexpected(load_result_.error());
+  for (const StoredUptime& stored : rows->uptimes) raise_uptime(stored.uptime);
+  for (auto& [record, save_uptime] : rows->records) {
+    raise_uptime(save_uptime);
+    if (record.kind != TransferKind::kStream) continue;
+    // The state directory may have moved.
+    const bool is_outgoing = record.direction == TransferDirection::kOutgoing;
+    record.path = is_outgoing ? get_partial_path(record_directory_, record.id) : record_directory_;
   }
-  const auto seconds = reader.read<std::uint32_t>();
-  return std::chrono::seconds(reader.read<std::uint32_t>() == ~seconds ? seconds : 0);
-}
-
-void TransferStore::save_uptime(FileSystem& file_system) const {
-  const auto seconds =
-      static_cast<std::uint32_t>(std::chrono::round<std::chrono::seconds>(get_uptime()).count());
-  UptimeBytes bytes{};
-  ByteWriter writer(bytes);
-  writer.write(kUptimeMagic);
-  writer.write(kUptimeVersion);
-  writer.write(seconds);
-  writer.write(~seconds);
-  std::ignore = write_durably(file_system, get_uptime_path(), 0, bytes);
-}
-
-void TransferStore::remove_uptime(FileSystem& file_system) const {
-  std::ignore = file_system.remove_file(get_uptime_path());
-}
-
-void TransferStore::create_spare_file(FileSystem& file_system) const {
-  const std::string path = get_spare_path();
-  if (file_system.get_info(path).value_or(FileInfo()).size == kSpareFileSize ||
-      file_system.get_free_bytes(get_parent_path(path)).value_or(0) < 2 * kSpareFileSize) {
-    return;
+  std::ranges::stable_sort(rows->records, {}, [](const StoredRecord& stored) {
+    return std::pair(stored.record.submission_index, stored.save_uptime);
+  });
+  const std::scoped_lock lock(mutex_);
+  for (const DirectoryIdentity& identity : rows->directories) {
+    directory_identities_[identity.path] = identity;
   }
-  std::ignore = write_durably(file_system, path, 0, Bytes(kSpareFileSize));
+  return rows;
 }
 
-bool TransferStore::remove_spare_file(FileSystem& file_system) const {
-  if (!file_system.remove_file(get_spare_path())) return false;
-  // A journaling file system reuses the blocks only after that.
-  std::ignore = file_system.sync_directory(get_parent_path(get_spare_path()));
-  return true;
+/// After a crash during the deletion of the files, the database has the right version of each row.
+Result<void> TransferStore::migrate_legacy_records(FileSystem& file_system, StoreRows& rows) {
+  remove_legacy_spare_file(file_system, record_directory_);
+  const Result<LegacyRecords> legacy = read_legacy_records(file_system, record_directory_);
+  if (!legacy) return tl::unexpected(legacy.error());
+  StoreChange change{legacy->rows};
+  std::set<TransferId> stored_ids;
+  if (!change.rows.records.empty()) {
+    for (const StoredRecord& stored : rows.records) stored_ids.insert(stored.record.id);
+  }
+  std::erase_if(change.rows.records,
+                [&](const StoredRecord& stored) { return stored_ids.contains(stored.record.id); });
+  if (!rows.directories.empty()) change.rows.directories.clear();
+  if (!change.rows.records.empty()) {
+    const CommitResult committed =
+        database_.commit_changes(file_system, std::array{&std::as_const(change)});
+    Result<StoreRows> migrated =
+        committed.map_error([](const CommitError& failure) { return failure.error; }).and_then([&] {
+          return database_.load_rows(file_system);
+        });
+    if (!migrated) return tl::unexpected(migrated.error());
+    rows = std::move(*migrated);
+  }
+  // The rows must be durable first, which a load does not always ensure.
+  if (!legacy->rows.records.empty() && !database_.is_open()) {
+    return make_error(ErrorCode::kIo, fmt::format("cannot synchronize {}", record_directory_));
+  }
+  return remove_legacy_records(file_system, record_directory_, *legacy);
 }
 
-void TransferStore::prepare_delivery_flag(FileSystem& file_system) {
-  const std::scoped_lock lock(flag_mutex_);
-  if (is_flag_retained_) return;
-  for (const std::string& path : {get_mask_path(), get_flag_path()}) {
-    if (file_system.get_info(path)) continue;
-    if (!file_system.open_file(path, OpenMode::kWrite) ||
-        !file_system.sync_directory(get_parent_path(path))) {
-      return;
+std::vector<CommitResult> TransferStore::commit_changes(FileSystem& file_system,
+                                                        std::span<const StoreChange> changes) {
+  CommitRequest request{changes};
+  std::unique_lock lock(mutex_);
+  commit_requests_.push_back(&request);
+  commit_condition_.wait(lock, [&] { return request.is_finished || !is_committing_; });
+  if (request.is_finished) return std::move(request.results);
+  is_committing_ = true;
+  const std::vector<CommitRequest*> requests = std::exchange(commit_requests_, {});
+  lock.unlock();
+  {
+    const std::scoped_lock database_lock(database_mutex_);
+    commit_requests(file_system, requests);
+    publish_damage_report();
+  }
+  lock.lock();
+  for (CommitRequest* finished : requests) finished->is_finished = true;
+  is_committing_ = false;
+  lock.unlock();
+  commit_condition_.notify_all();
+  return std::move(request.results);
+}
+
+void TransferStore::commit_requests(FileSystem& file_system,
+                                    std::span<CommitRequest* const> requests) {
+  std::vector<const StoreChange*> changes;
+  for (const CommitRequest* request : requests) {
+    for (const StoreChange& change : request->changes) changes.push_back(&change);
+  }
+  const Result<void> prepared = load_result_.and_then([&] {
+    return database_.is_open() ? Result<void>() : prepare_directory(file_system, record_directory_);
+  });
+  const CommitResult result = prepared ? database_.commit_changes(file_system, changes)
+                                       : tl::unexpected(CommitError{prepared.error()});
+  // A change that does not fit must not fail those that do.
+  const bool commits_separately = prepared && !result && changes.size() > 1 &&
+                                  result.error().error.code == ErrorCode::kLimitExceeded;
+  for (CommitRequest* request : requests) {
+    for (const StoreChange& change : request->changes) {
+      request->results.push_back(
+          commits_separately ? database_.commit_changes(file_system, std::array{&change}) : result);
     }
   }
 }
 
-bool TransferStore::set_delivery_flag(FileSystem& file_system) {
-  retain_delivery_flag();
-  if (!file_system.get_info(get_flag_path())) return false;
-  return remove_existing_file(file_system, get_mask_path()) &&
-         file_system.sync_directory(get_parent_path(get_mask_path()));
+Result<void> TransferStore::commit_change(FileSystem& file_system, const StoreChange& change) {
+  return commit_changes(file_system, {&change, 1})
+      .front()
+      .map_error([](const CommitError& failure) { return failure.error; });
 }
 
-bool TransferStore::read_delivery_flag(FileSystem& file_system) const {
-  return check_existence(file_system, get_flag_path()).value_or(true) &&
-         !file_system.get_info(get_mask_path());
+void TransferStore::save_uptime(FileSystem& file_system) {
+  const std::scoped_lock lock(database_mutex_);
+  if (!load_result_ || !database_.is_open()) return;
+  // The commit that follows a checkpoint invalidates the log's frames, but keeps its space.
+  database_.write_checkpoint();
+  const StoreChange change{.rows = {.uptimes = {{get_uptime()}}},
+                           .priority = ChangePriority::kNewIncomingTransfer};
+  std::ignore = database_.commit_changes(file_system, std::array{&change});
+  if (keeps_space_reserve_) fill_space_reserve(file_system, record_directory_);
 }
 
-void TransferStore::retain_delivery_flag() {
-  const std::scoped_lock lock(flag_mutex_);
-  is_flag_retained_ = true;
-}
-
-void TransferStore::add_undo_log(std::string path, MarkerPaths marker_paths) {
-  const std::scoped_lock lock(undo_mutex_);
-  undo_logs_.emplace(std::move(path), std::move(marker_paths));
-}
-
-void TransferStore::mark_records_obsolete(std::span<const TransferId> ids) {
-  const std::scoped_lock lock(undo_mutex_);
-  for (auto& [path, marker_paths] : undo_logs_) {
-    for (const TransferId id : ids) {
-      if (const auto entry = marker_paths.find(id); entry != marker_paths.end()) {
-        entry->second = {};
-      }
-    }
+void TransferStore::keep_space_reserve(FileSystem& file_system) {
+  const std::scoped_lock lock(database_mutex_);
+  keeps_space_reserve_ = true;
+  if (prepare_directory(file_system, record_directory_)) {
+    fill_space_reserve(file_system, record_directory_);
   }
 }
 
-Result<void> TransferStore::drain_undo_logs(
-    const std::function<Result<bool>(const std::string&, const MarkerPaths&)>& roll_back) {
-  const std::scoped_lock lock(undo_mutex_);
-  for (auto log = undo_logs_.begin(); log != undo_logs_.end();) {
-    const Result<bool> is_deleted = roll_back(log->first, log->second);
-    if (!is_deleted) return tl::unexpected(is_deleted.error());
-    log = *is_deleted ? undo_logs_.erase(log) : std::next(log);
-  }
-  return {};
+Result<void> TransferStore::save_directory_identity(FileSystem& file_system,
+                                                    const DirectoryIdentity& identity) {
+  return commit_change(file_system, {.rows = {.directories = {identity}}}).map([&] {
+    const std::scoped_lock lock(mutex_);
+    directory_identities_[identity.path] = identity;
+  });
 }
 
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
 #include <string>
 
 #include "roamlink/transfer_storage.h"
+#include "transfer/transfer_database.h"
 
 namespace roamlink {
 
@@ -24,45 +26,25 @@ class TransferStore {
   /// Has no effect if the uptime is already larger.
   void raise_uptime(Duration uptime);
 
+  /// Returns the stored identities by path.
+  [[nodiscard]] std::map<std::string, DirectoryIdentity> get_directory_identities();
+  /// Returns a message about the latest rebuild of a damaged database, or an empty string.
+  [[nodiscard]] std::string get_damage_report();
+
   // The remaining methods block.
 
-  /// Returns the saved uptime, or zero if it is missing or damaged, which only delays expiry.
-  [[nodiscard]] Duration read_uptime(FileSystem& file_system) const;
-  void save_uptime(FileSystem& file_system) const;
-  void remove_uptime(FileSystem& file_system) const;
-
-  /// Creates the spare file, which holds space for records, unless it exists or space is short.
-  void create_spare_file(FileSystem& file_system) const;
-  /// Frees the space of the spare file. Returns whether it existed.
-  bool remove_spare_file(FileSystem& file_system) const;
-
-  // The delivery flag stands in for TransferRecord::may_be_delivered of all outgoing files. Setting
-  // it only deletes a file, which a full copy-on-write file system still permits.
-
-  /// Stores the flag as cleared, unless it is retained.
-  void prepare_delivery_flag(FileSystem& file_system);
-  /// Sets and retains the flag. Returns whether that is durable, which needs an earlier
-  /// preparation.
-  [[nodiscard]] bool set_delivery_flag(FileSystem& file_system);
-  /// Returns true if the flag is set or unreadable.
-  [[nodiscard]] bool read_delivery_flag(FileSystem& file_system) const;
-  /// Keeps this process from clearing the flag.
-  void retain_delivery_flag();
-
-  struct RecordMarkers {
-    std::string id_path;       ///< Empty for an obsolete record.
-    std::string version_path;  ///< Empty unless the record needs a version marker.
-  };
-  /// The paths of the markers of an undo log's records, by id.
-  using MarkerPaths = std::map<TransferId, RecordMarkers>;
-  /// Remembers an undo log that is still on the disk after an error. `marker_paths` is empty unless
-  /// a start has loaded its records and could not store all of them.
-  void add_undo_log(std::string path, MarkerPaths marker_paths = {});
-  /// Lets an undo log be deleted although it has the only records of `ids`, whose removal is final.
-  void mark_records_obsolete(std::span<const TransferId> ids);
-  /// Calls `roll_back` with each remembered log, and forgets those for which it returns true.
-  Result<void> drain_undo_logs(
-      const std::function<Result<bool>(const std::string&, const MarkerPaths&)>& roll_back);
+  /// Returns the stored rows, with the records in submission order, and restores the uptime.
+  /// Migrates the files of earlier releases. After an error, all commits fail until it succeeds.
+  Result<StoreRows> load_rows(FileSystem& file_system);
+  /// Durably applies each of `changes`, in order. Concurrent calls share a transaction.
+  std::vector<CommitResult> commit_changes(FileSystem& file_system,
+                                           std::span<const StoreChange> changes);
+  Result<void> commit_change(FileSystem& file_system, const StoreChange& change);
+  /// Also writes a checkpoint. Has no effect without a database.
+  void save_uptime(FileSystem& file_system);
+  /// Sets aside disk space for the database, now and with each `save_uptime`.
+  void keep_space_reserve(FileSystem& file_system);
+  Result<void> save_directory_identity(FileSystem& file_system, const DirectoryIdentity& identity);
 
   /// Creates `path` and its missing parents, and makes all of them durable.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
@@ -76,24 +58,39 @@ class TransferStore {
   void release_space(TransferId transfer, std::uint64_t size);
 
  private:
+  struct CommitRequest {
+    std::span<const StoreChange> changes;
+    std::vector<CommitResult> results;
+    bool is_finished = false;
+  };
+
   struct Reservation {
     std::uint64_t device = 0;
     std::uint64_t size = 0;
   };
 
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
-  [[nodiscard]] std::string get_uptime_path() const { return record_directory_ + "/uptime"; }
-  [[nodiscard]] std::string get_spare_path() const { return record_directory_ + ".spare"; }
-  /// The delivery flag is set while the first of these files exists without the second.
-  [[nodiscard]] std::string get_flag_path() const { return record_directory_ + ".flag"; }
-  [[nodiscard]] std::string get_mask_path() const { return record_directory_ + ".mask"; }
+  Result<void> migrate_legacy_records(FileSystem& file_system, StoreRows& rows);
+  /// Precondition for these: `database_mutex_` is locked.
+  void commit_requests(FileSystem& file_system, std::span<CommitRequest* const> requests);
+  void publish_damage_report();
 
   std::string record_directory_;
   std::atomic<Duration> uptime_{};
-  std::mutex undo_mutex_;
-  std::map<std::string, MarkerPaths> undo_logs_;
-  std::mutex flag_mutex_;
-  bool is_flag_retained_ = false;
+
+  std::mutex database_mutex_;
+  TransferDatabase database_{record_directory_};
+  Result<void> load_result_;
+  bool keeps_space_reserve_ = false;
+
+  std::mutex mutex_;  ///< Never held during I/O. Guards the next members.
+  std::condition_variable commit_condition_;
+  std::vector<CommitRequest*> commit_requests_;
+  bool is_committing_ = false;
+  std::map<std::string, DirectoryIdentity> directory_identities_;
+  std::string damage_report_;
+  std::atomic<bool> has_damage_report_ = false;
+
   std::mutex directory_mutex_;
   std::set<std::string> synced_directories_;  ///< Their entries in their parents are durable.
   std::mutex reservation_mutex_;

@@ -92,6 +92,7 @@ void SparseContent::absorb_suffix() {
     std::memcpy(&seed_, suffix_.data(), kWordSize);
   }
   const std::size_t count = count_matching_bytes(seed_, synthetic_size_, suffix_);
+  if (count == 0) return;
   synthetic_size_ += count;
   suffix_ = Bytes(suffix_.begin() + static_cast<std::ptrdiff_t>(count), suffix_.end());
 }

@@ -109,12 +109,14 @@ void write_body(const TransferProgress& message, ByteWriter& writer) {
   writer.write(message.has_final_digest);
   writer.write(message.is_complete);
   if (message.is_complete) writer.write_bytes(message.delivered_hash);
+  writer.write_varint(message.hashed_part_count);
 }
 
 void read_body(ByteReader& reader, TransferProgress& message) {
   message = {read_handle(reader), read_offset(reader), read_offset(reader), read_flag(reader),
              read_flag(reader)};
   if (message.is_complete) message.delivered_hash = reader.read_array<sizeof(ContentHash)>();
+  message.hashed_part_count = read_offset(reader);
 }
 
 void write_body(const TransferRejection& message, ByteWriter& writer) {

@@ -109,6 +109,8 @@ struct TransferProgress {
   bool has_final_digest = false;
   bool is_complete = false;
   ContentHash delivered_hash{};  ///< Sent only if `is_complete` is set.
+  /// Grows while the receiver hashes its stored bytes, also before it accepts.
+  std::uint64_t hashed_part_count = 0;
 
   friend bool operator==(const TransferProgress&, const TransferProgress&) = default;
 };

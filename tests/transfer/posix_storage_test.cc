@@ -77,7 +77,7 @@ class PosixStorageTest : public testing::Test {
   std::string receive_file(const std::string& name, const fs::path& moved_path = {}) {
     const auto id = static_cast<TransferId>(++transfer_count_);
     PartialFile file({.id = id, .size = name.size(), .name = name, .path = inbox_},
-                     RecordFile(store_, id));
+                     RecordWriter(store_));
     EXPECT_EQ(file.open(file_system_, inbox_), true);
     const std::array parts{SharedBytes{nullptr, as_byte_view(name)}};
     EXPECT_TRUE(file.append(file_system_, parts,
@@ -117,7 +117,7 @@ TEST_F(PosixStorageTest, DeliversAFileWhoseReceiveDirectoryMovesAfterTheRename) 
 
 TEST_F(PosixStorageTest, FileWhoseReceiveDirectoryMovesBeforeTheRenameStartsAgain) {
   PartialFile file({.id = TransferId{1}, .size = 1, .name = "photos/a", .path = inbox_},
-                   RecordFile(store_, TransferId{1}));
+                   RecordWriter(store_));
   ASSERT_EQ(file.open(file_system_, inbox_), true);
   const Bytes content{1};
   before_rename = [this] { fs::rename(inbox_, outside_); };
@@ -206,7 +206,7 @@ TEST_F(PosixStorageTest, StoresUnusualNames) {
 }
 
 TEST_F(PosixStorageTest, DiscardsFileWithWrongHash) {
-  PartialFile file({.size = 1, .name = "x", .path = inbox_}, RecordFile(store_, TransferId{}));
+  PartialFile file({.size = 1, .name = "x", .path = inbox_}, RecordWriter(store_));
   ASSERT_EQ(file.open(file_system_, inbox_), true);
   const std::array parts{SharedBytes{nullptr, as_byte_view("a")}};
   EXPECT_TRUE(file.append(file_system_, parts, PrefixDigest{1, compute_content_hash(Bytes{'b'})}));

@@ -125,7 +125,7 @@ TEST_F(QueueTest, LongQueueExpiresInSteps) {
   EXPECT_LE(measure_event_burst<TransferFailedEvent>(kLongQueueSize), kMaxBurstSize);
   EXPECT_EQ(list_failures(alice), std::vector(kLongQueueSize, TransferFailure::kExpired));
   network.run_for(10min);
-  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  EXPECT_THAT(list_stored_items(alice), IsEmpty());
 }
 
 TEST_F(QueueTest, ListsALongQueueInPages) {

@@ -42,9 +42,7 @@ class ReceiverWorld : public TransferWorld {
     }
   }
 
-  std::vector<std::string> list_records() {
-    return bob.get_disk().list_directory("/state/transfers").value_or(std::vector<std::string>());
-  }
+  std::vector<std::string> list_records() { return list_stored_items(bob); }
 };
 
 class ReceiverStorageTest : public ReceiverWorld, public testing::Test {};
@@ -59,8 +57,8 @@ TEST_F(ReceiverStorageTest, ReadsTheFileBackFromTheDisk) {
 }
 
 TEST_F(ReceiverStorageTest, UnreadableRecordLosesNoBytes) {
-  const TransferId id = interrupt_transfer();
-  bob.get_disk().set_unreadable_prefix(fmt::format("/state/transfers/{}", to_string(id)));
+  interrupt_transfer();
+  bob.get_disk().set_unreadable_prefix(kDatabasePath);
   bob.start();
   bob.get_disk().set_unreadable_prefix("");
   ASSERT_TRUE(wait_for_completion());
@@ -278,7 +276,7 @@ TEST_F(ReceiverStorageTest, RemembersADeliveryUntilTheSenderHasForgottenIt) {
     ASSERT_THAT(alice.get_manager().confirm_transfer(event.transfer, get_time()), IsOk());
   }
   network.run_for(30 * 24h);
-  EXPECT_THAT(list_records(), ElementsAre(testing::EndsWith(".transfer"), "uptime"));
+  EXPECT_THAT(list_records(), ElementsAre("map"));
   send_file("map");
   ASSERT_TRUE(wait_for_completion(101));
   EXPECT_EQ(list_inbox().size(), 101);

@@ -62,21 +62,14 @@ class RecordLifecycleTest : public TransferFixture {
     send_file_without_trailer(uses_queue_file);
   }
 
-  /// Sends "map", and restarts Alice with the trailer of its record invalidated.
+  /// Sends "map", and restarts Alice with its record as release 0.2.0 stored it.
   void send_file_without_trailer(bool uses_queue_file) {
-    const std::string path =
-        "/state/transfers/" + to_string(create_and_send("map", 10)) + ".transfer";
+    create_and_send("map", 10);
     network.run_for(1s);
     alice.close();
-    VirtualFileSystem& disk = alice.get_disk();
-    Bytes content(disk.get_info(path)->size);
-    ASSERT_THAT(read_exactly(*disk.open_file(path, OpenMode::kRead).value(), 0, content), IsOk());
-    const std::size_t slot_size = content.size() / 2;
-    for (const std::size_t begin : {std::size_t{0}, slot_size}) {
-      std::size_t end = begin + slot_size;
-      while (end > begin && content[end - 1] == 0) --end;
-      if (end > begin) disk.invert_byte(path, end - 1);
-    }
+    TransferRecord record = take_stored_records(alice).at(0).record;
+    record.is_legacy = true;
+    put_legacy_record(alice.get_disk(), record);
     alice.get_settings().uses_queue_file = uses_queue_file;
     alice.start();
     network.run_for(1s);
@@ -321,9 +314,7 @@ TEST_F(RecordLifecycleTest, ExpiredRecordsOutlastTheirPartialFilesInAFormerDirec
   checks_progress = false;
   create_and_send("note", 10);
   network.run_for(10s);
-  const auto count_state_files = [&] {
-    return bob.get_disk().list_directory("/state/transfers")->size();
-  };
+  const auto count_state_files = [&] { return list_stored_items(bob).size(); };
   const std::size_t state_file_count = count_state_files();
   ASSERT_EQ(list_inbox().size(), 2);
   bob.get_disk().set_undeletable_prefix("");

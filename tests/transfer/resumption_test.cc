@@ -1,5 +1,4 @@
 #include "support/result_matchers.h"
-#include "transfer/record_file.h"
 #include "transfer/transfer_fixture.h"
 
 namespace roamlink::test {
@@ -243,11 +242,9 @@ TEST_F(ResumptionTest, ReportsSourceChangedAfterDeliveryThatTheSenderMissed) {
 TEST_F(ResumptionTest, CompletedRecordWithoutHashGetsItFromTheReceiver) {
   ASSERT_TRUE(wait_for_completion());
   alice.kill();
-  const auto store = std::make_shared<TransferStore>(alice.get_settings().record_directory);
-  UnreadRecords unread;
-  LoadedRecord loaded = std::move(load_records(alice.get_disk(), store, unread).at(0));
-  loaded.record.acknowledged.hash = {};
-  ASSERT_THAT(loaded.file.save(alice.get_disk(), loaded.record), IsOk());
+  TransferRecord record = take_stored_records(alice).at(0).record;
+  record.acknowledged.hash = {};
+  put_legacy_record(alice.get_disk(), record);
   alice.start();
   ASSERT_TRUE(wait_for_completion(2));
   EXPECT_EQ(send_file("map"), id_);
@@ -350,7 +347,7 @@ TEST_F(ResumptionTest, SenderCancels) {
   ASSERT_THAT(alice.get_manager().cancel_transfer(id_, get_time()), IsOk());
   expect_failures(TransferFailure::kCancelled, TransferFailure::kCancelledByPeer);
   EXPECT_THAT(list_inbox(), IsEmpty());
-  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  EXPECT_THAT(list_stored_items(alice), IsEmpty());
   EXPECT_THAT(alice.get_manager().cancel_transfer(id_, get_time()),
               IsError(ErrorCode::kNotFound, to_string(id_)));
 }
@@ -387,7 +384,7 @@ TEST_F(ResumptionTest, AbandonedPartialFileExpiresAndTheSenderIsTold) {
   alice.start();
   expect_failures(TransferFailure::kExpired, TransferFailure::kExpired);
   network.run_for(3h);
-  EXPECT_THAT(bob.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  EXPECT_THAT(list_stored_items(bob), IsEmpty());
 }
 
 TEST_F(ResumptionTest, ClockJumpPastTheExpiryLosesNothing) {
@@ -430,7 +427,7 @@ TEST_F(ResumptionTest, OutgoingTransferExpiresWhileThePeerIsOffline) {
   alice.start();
   network.run_for(65min);
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kExpired));
-  EXPECT_THAT(alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+  EXPECT_THAT(list_stored_items(alice), IsEmpty());
 }
 
 TEST_F(ResumptionTest, KeepsRecordOfNewerVersion) {

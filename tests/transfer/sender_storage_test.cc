@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "support/result_matchers.h"
 #include "transfer/transfer_fixture.h"
@@ -41,18 +40,16 @@ class SenderStorageTest : public TransferFixture {
     return result.value();
   }
 
-  /// Queues "map" and delivers it while no write to its record succeeds. Leaves Alice killed.
+  /// Delivers "map" while the commit of its completion fails. Leaves Alice killed.
   TransferId deliver_without_record_update() {
-    bob.kill();
     const TransferId id = create_and_send("map", 1000);
-    EXPECT_THAT(sync_transfers(), IsOk());
-    alice.get_disk().set_copy_on_write(true);
-    alice.get_disk().set_capacity(0);
-    bob.start();
-    EXPECT_TRUE(wait_for_completion());
+    EXPECT_TRUE(wait_for_events<FileReceivedEvent>(bob));
+    alice.get_disk().set_read_only(true);
+    EXPECT_FALSE(wait_for_completion());
+    EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
     alice.kill();
     alice.get_disk().lose_power(0);
-    alice.get_disk().set_capacity(kFileSize);
+    alice.get_disk().set_read_only(false);
     return id;
   }
 
@@ -64,15 +61,15 @@ class SenderStorageTest : public TransferFixture {
     return result.value();
   }
 
-  /// Creates Alice's spare file, and then leaves no space for an overwrite or an empty file.
-  void fill_copy_on_write_disk() {
-    VirtualFileSystem& disk = alice.get_disk();
-    disk.set_capacity(kFileSize);
-    disk.set_copy_on_write(true);
-    disk.set_empty_files_need_space(true);
-    alice.get_manager().reserve_record_space(get_time());
-    network.run_for(1s);
-    create_source("filler", disk.get_free_bytes("/").value());
+  /// Creates the space reserve of Alice, and then takes all other space.
+  static void fill_disk(TransferWorld& world, bool is_copy_on_write) {
+    VirtualFileSystem& disk = world.alice.get_disk();
+    disk.set_capacity(3 * kFileSize);
+    disk.set_copy_on_write(is_copy_on_write);
+    disk.set_empty_files_need_space(is_copy_on_write);
+    world.alice.get_manager().reserve_record_space(world.get_time());
+    world.network.run_for(1s);
+    world.create_source("filler", disk.get_free_bytes("/").value());
   }
 
   std::size_t count_transfers() { return alice.get_manager().list_transfers(get_time()).size(); }
@@ -137,28 +134,75 @@ TEST_F(SenderStorageTest, ShutdownKeepsASubmissionWhoseSourceIsUnreadable) {
   EXPECT_TRUE(has_received("map", 1000));
 }
 
-TEST_F(SenderStorageTest, StoresTheQueueOnceTheDiskHasSpace) {
-  bob.kill();
-  alice.get_disk().set_capacity(0);
-  send_files(3);
-  network.run_for(1s);
-  alice.get_disk().set_capacity(kFileSize);
-  network.run_for(1min);
-  restart_after_power_loss();
-  EXPECT_EQ(count_transfers(), 3);
+TEST_F(SenderStorageTest, SubmissionThatCannotBeStoredFailsAndSendsNothing) {
+  for (const bool is_read_only : {false, true}) {
+    TransferWorld world;
+    world.alice.get_disk().set_capacity(is_read_only ? kFileSize : 0);
+    world.alice.get_disk().set_read_only(is_read_only);
+    world.create_and_send("map", 1000);
+    world.network.run_for(1min);
+    ASSERT_THAT(list_failures(world.alice), ElementsAre(TransferFailure::kSourceUnreadable));
+    EXPECT_THAT(world.alice.get_events<TransferFailedEvent>()[0].message,
+                testing::ContainsRegex("cannot store its record.*(no space|read-only)"));
+    world.alice.get_disk().set_capacity(kFileSize);
+    world.alice.get_disk().set_read_only(false);
+    restart_device(world.alice);
+    world.network.run_for(1min);
+    EXPECT_THAT(list_stored_items(world.bob), IsEmpty());
+    world.send_file("map");
+    world.network.run_for(1min);
+    EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
+  }
+}
+
+TEST_F(SenderStorageTest, ResultIsTrueAfterADiskFailureAtEveryOperation) {
+  for (std::uint64_t operation_count = 0; operation_count < 60; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    TransferWorld world;
+    VirtualFileSystem& disk = world.alice.get_disk();
+    disk.set_read_only(true);
+    disk.delay_read_only(operation_count);
+    world.create_and_send("map", 1000);
+    world.network.run_for(10s);
+    const std::size_t completion_count = world.alice.count_events<TransferCompletedEvent>();
+    EXPECT_EQ(completion_count + list_failures(world.alice).size(), 1);
+    world.alice.kill();
+    disk.lose_power(operation_count % 3);
+    disk.set_read_only(false);
+    world.alice.start();
+    world.send_file("map");
+    EXPECT_TRUE(world.wait_for_completion(completion_count + 1));
+    EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
+  }
 }
 
 TEST_F(SenderStorageTest, ReservedSpaceStoresTheQueueOnAFullDisk) {
   bob.kill();
-  alice.get_disk().set_capacity(kFileSize);
-  alice.get_disk().put_file("/state/identity", {});
-  alice.get_manager().reserve_record_space(get_time());
-  network.run_for(1s);
-  create_source("filler", alice.get_disk().get_free_bytes("/").value());
-  send_files(50);
+  fill_disk(*this, /*is_copy_on_write=*/false);
+  for (int index = 0; index < 1000; ++index) create_and_send(std::to_string(index), 0);
   EXPECT_THAT(sync_transfers(), IsOk());
   restart_after_power_loss();
-  EXPECT_EQ(count_transfers(), 50);
+  EXPECT_EQ(count_transfers(), 1000);
+}
+
+TEST_F(SenderStorageTest, SubmissionsBeyondTheReserveLeaveSpaceForTheStoredOnes) {
+  constexpr std::size_t kFileCount = 1200;
+  bob.kill();
+  create_source("map", 0);
+  fill_disk(*this, /*is_copy_on_write=*/true);
+  std::vector<TransferId> ids;
+  for (std::size_t index = 0; index < kFileCount; ++index) {
+    const std::string name = std::to_string(index) + std::string(800, 'x');
+    ids.push_back(alice.get_manager().send_file("bob", "/outbox/map", {name}, get_time()).value());
+  }
+  EXPECT_THAT(sync_transfers(), IsError(ErrorCode::kIo, "no space"));
+  const std::size_t stored_count = count_transfers();
+  EXPECT_GT(stored_count, 100);
+  bob.start();
+  ASSERT_TRUE(wait_for_completion(stored_count));
+  EXPECT_EQ(list_failures(alice).size(), kFileCount - stored_count);
+  EXPECT_EQ(list_inbox().size(), stored_count);
+  EXPECT_THAT(try_confirm_files(ids), IsOk());
 }
 
 TEST_F(SenderStorageTest, ReportsAFailureAtOnceWhileThePeerIsOffline) {
@@ -507,65 +551,30 @@ TEST_F(SenderStorageTest, FileResumesOnceItsRecordIsWritable) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceUnreadable));
 }
 
-TEST_F(SenderStorageTest, FullCopyOnWriteDiskWithoutSpareSpaceDeliversAndConfirms) {
+TEST_F(SenderStorageTest, FullCopyOnWriteDiskWithoutReserveDeliversOnlyOnceItHasSpace) {
   bob.kill();
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10)};
   ASSERT_THAT(sync_transfers(), IsOk());
-  fill_copy_on_write_disk();
+  alice.get_disk().set_copy_on_write(true);
   alice.get_disk().set_capacity(0);
   bob.start();
+  network.run_for(1min);
+  EXPECT_EQ(list_failures(alice), std::vector(2, TransferFailure::kSourceUnreadable));
+  EXPECT_THAT(list_inbox(), IsEmpty());
+  alice.get_disk().set_capacity(kFileSize);
   ASSERT_TRUE(wait_for_completion(2));
   EXPECT_THAT(try_confirm_files(ids), IsOk());
   restart_after_power_loss();
   EXPECT_EQ(count_transfers(), 0);
 }
 
-TEST_F(SenderStorageTest, CancellationAdmitsADeliveryFromADiskThatAllowsOnlyDeletions) {
-  for (const int restart_count : {1, 2, 3}) {
-    TransferWorld world;
-    TestDevice& sender = world.alice;
-    const auto restart_sender = [&] {
-      sender.get_manager().reserve_record_space(world.get_time());
-      world.network.run_for(1s);
-      sender.kill();
-      sender.get_disk().lose_power(0);
-      sender.start();
-    };
-    world.bob.kill();
-    const TransferId delivered_id = world.create_and_send("map", 1000);
-    world.network.run_for(1s);
-    restart_sender();
-    sender.get_disk().set_copy_on_write(true);
-    sender.get_disk().set_empty_files_need_space(true);
-    sender.get_disk().set_capacity(0);
-    world.bob.start();
-    ASSERT_TRUE(world.wait_for_completion());
-    world.bob.kill();
-    for (int count = 0; count < restart_count; ++count) {
-      restart_sender();
-      sender.get_disk().set_capacity(kFileSize);
-    }
-    const TransferId unsent_id = world.create_and_send("note", 10);
-    restart_sender();
-    for (const TransferId id : {delivered_id, unsent_id}) {
-      ASSERT_THAT(sender.get_manager().cancel_transfer(id, world.get_time()), IsOk());
-      world.network.run_for(10s);
-    }
-    // Only a start with free space ends the uncertainty for later files.
-    EXPECT_THAT(list_failures(sender),
-                ElementsAre(TransferFailure::kPeerUnreachable,
-                            restart_count > 1 ? TransferFailure::kCancelled
-                                              : TransferFailure::kPeerUnreachable));
-  }
-}
-
 TEST_F(SenderStorageTest, ConfirmationAttemptReportsItsEffectAfterADiskFailureAtEveryOperation) {
-  for (const bool has_records : {true, false}) {
+  for (const bool is_full : {true, false}) {
     for (std::uint64_t operation_count = 0; operation_count < 20; ++operation_count) {
-      SCOPED_TRACE(fmt::format("{} {}", has_records, operation_count));
+      SCOPED_TRACE(fmt::format("{} {}", is_full, operation_count));
       TransferWorld world;
       VirtualFileSystem& disk = world.alice.get_disk();
-      if (!has_records) disk.set_capacity(0);
+      if (is_full) fill_disk(world, /*is_copy_on_write=*/true);
       const std::array ids{world.create_and_send("0", 10), world.create_and_send("1", 10),
                            world.create_and_send("2", 10)};
       ASSERT_TRUE(world.wait_for_completion(3));
@@ -578,7 +587,7 @@ TEST_F(SenderStorageTest, ConfirmationAttemptReportsItsEffectAfterADiskFailureAt
       world.alice.kill();
       disk.set_read_only(false);
       world.alice.start();
-      for (std::size_t index = 0; index < (has_records ? ids.size() : 1); ++index) {
+      for (std::size_t index = 0; index < ids.size(); ++index) {
         EXPECT_EQ(world.send_file(std::to_string(index)) != ids.at(index), is_confirmed);
       }
     }
@@ -589,8 +598,8 @@ TEST_F(SenderStorageTest, CancellationFindsADeliveryWithoutARecordUpdate) {
   const TransferId id = deliver_without_record_update();
   alice.start();
   ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
-  EXPECT_TRUE(wait_for_completion(2));
-  EXPECT_THAT(list_failures(alice), IsEmpty());
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_EQ(list_failures(alice).size(), 1);
 }
 
 TEST_F(SenderStorageTest, UnansweredCancellationAdmitsADeliveryWithoutARecordUpdate) {
@@ -600,18 +609,7 @@ TEST_F(SenderStorageTest, UnansweredCancellationAdmitsADeliveryWithoutARecordUpd
   restart_after_power_loss();
   ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
   network.run_for(10s);
-  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kPeerUnreachable));
-}
-
-TEST_F(SenderStorageTest, ConfirmationRemovesTheMarkerOfADelivery) {
-  const std::array ids{deliver_without_record_update()};
-  alice.get_disk().set_capacity(0);
-  alice.start();
-  ASSERT_TRUE(wait_for_completion(2));
-  alice.get_manager().confirm_transfers(ids, get_time());
-  ASSERT_THAT(sync_transfers(), IsOk());
-  restart_after_power_loss();
-  EXPECT_NE(send_file("map"), ids[0]);
+  EXPECT_THAT(list_failures(alice), ElementsAre(testing::_, TransferFailure::kPeerUnreachable));
 }
 
 TEST_F(SenderStorageTest, QueuedFileOnAReadOnlyDiskIsDeliveredOnlyAfterARestart) {
@@ -623,15 +621,15 @@ TEST_F(SenderStorageTest, QueuedFileOnAReadOnlyDiskIsDeliveredOnlyAfterARestart)
   bob.start();
   create_and_send("unstored", 1000);
   network.run_for(1min);
-  EXPECT_THAT(list_failures(alice), testing::SizeIs(2));
-  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), testing::SizeIs(3));
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 0);
   alice.kill();
   alice.get_disk().set_read_only(false);
   alice.start();
   ASSERT_THAT(alice.get_manager().cancel_transfer(cancelled_id, get_time()), IsOk());
   network.run_for(1min);
   EXPECT_EQ(list_failures(alice).back(), TransferFailure::kCancelled);
-  EXPECT_THAT(list_inbox(), ElementsAre("resumed", "unstored"));
+  EXPECT_THAT(list_inbox(), ElementsAre("resumed"));
 }
 
 TEST_F(SenderStorageTest, CompletionRepeatsAfterTheSubmissionOfADeletedSource) {
@@ -680,8 +678,8 @@ TEST_F(SenderStorageTest, UnstoredCompletionRepeatsAlthoughTheSourceIsDeleted) {
   deliver_without_record_update();
   ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
   alice.start();
-  EXPECT_TRUE(wait_for_completion(2));
-  EXPECT_THAT(list_failures(alice), IsEmpty());
+  EXPECT_TRUE(wait_for_completion());
+  EXPECT_EQ(list_failures(alice).size(), 1);
 }
 
 TEST_F(SenderStorageTest, ConfirmationCountsWhileALaterSubmissionWaits) {
@@ -728,13 +726,14 @@ TEST_F(SenderStorageTest, CancellationDuringAnOutageNeverClaimsADeliveredFile) {
 TEST_F(SenderStorageTest, ResumesAfterARestartWithAFullDisk) {
   for (const bool frees_space : {false, true}) {
     TransferWorld world;
-    world.alice.get_disk().set_capacity(0);
+    world.create_source("map", kFileSize);
+    fill_disk(world, /*is_copy_on_write=*/false);
     world.create_and_send("note", 10);
-    const TransferId id = world.create_and_send("map", kFileSize);
+    const TransferId id = world.send_file("map");
     ASSERT_TRUE(world.wait_for_progress(kFileSize / 2));
     world.alice.kill();
     world.alice.get_disk().lose_power(0);
-    if (frees_space) world.alice.get_disk().set_capacity(2 * kFileSize);
+    if (frees_space) world.alice.get_disk().set_capacity(4 * kFileSize);
     world.alice.start();
     const std::array ids{world.send_file("note"), world.send_file("map")};
     EXPECT_EQ(ids[1], id);
@@ -748,9 +747,10 @@ TEST_F(SenderStorageTest, ResumesAfterARestartWithAFullDisk) {
   }
 }
 
-TEST_F(SenderStorageTest, CancelledFileWithoutARecordStartsAgain) {
-  alice.get_disk().set_capacity(0);
-  const TransferId id = create_and_send("map", kFileSize);
+TEST_F(SenderStorageTest, FileThatIsCancelledOnAFullDiskStartsAgain) {
+  create_source("map", kFileSize);
+  fill_disk(*this, /*is_copy_on_write=*/true);
+  const TransferId id = send_file("map");
   ASSERT_TRUE(wait_for_progress(1));
   set_links_down(true);
   ASSERT_THAT(alice.get_manager().cancel_transfer(id, get_time()), IsOk());
@@ -815,14 +815,13 @@ TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {
   create_source("map", 10);
   ASSERT_TRUE(wait_for_completion(3));
   VirtualFileSystem& disk = alice.get_disk();
-  disk.set_operation_limit(disk.get_operation_count() + 9);
+  disk.set_operation_limit(disk.get_operation_count() + 1);
   alice.get_manager().try_confirm_files(ids, [](const Result<void>& /*result*/) {});
   ASSERT_TRUE(network.run_until([&] { return disk.is_halted(); }, 1s));
   alice.kill();
   disk.set_operation_limit(std::nullopt);
-  ASSERT_EQ(disk.list_directory("/state/transfers")->size(), 2);  // The undo log and one record.
-  disk.set_capacity(0);
   alice.start();
+  fill_disk(*this, /*is_copy_on_write=*/false);
   EXPECT_EQ(count_transfers(), 3);
   const auto map_id = alice.get_manager().send_file("bob", "/outbox/map", {}, get_time());
   ASSERT_THAT(map_id, IsOk());
@@ -831,12 +830,12 @@ TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {
   EXPECT_THAT(try_confirm_files(std::array{*map_id}), IsOk());
   const VirtualFileSystem::Snapshot full_disk = disk.take_snapshot();
 
-  disk.set_capacity(kFileSize);
+  disk.set_capacity(4 * kFileSize);
   network.run_for(10s);
   restart_after_power_loss();
   EXPECT_EQ(count_transfers(), 3);
   EXPECT_THAT(try_confirm_files(ids), IsOk());
-  EXPECT_THAT(disk.list_directory("/state/transfers").value(), testing::IsEmpty());
+  EXPECT_THAT(read_stored_rows(disk).records, IsEmpty());
 
   alice.kill();
   disk.restore_snapshot(full_disk);
@@ -846,40 +845,12 @@ TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {
   }
 }
 
-TEST_F(SenderStorageTest, OnlyTheDeliveredVersionReusesTheIdMarkerOfAnUndoLog) {
-  VirtualFileSystem& disk = alice.get_disk();
-  for (const char* name : {"confirmed", "edited", "unchanged"}) create_source(name, 10);
-  const std::array ids{queue_file("edited"), queue_file("unchanged"), queue_file("confirmed")};
-  ASSERT_TRUE(wait_for_completion(3));
-  disk.set_operation_limit(disk.get_operation_count() + 9);
-  alice.get_manager().try_confirm_files(ids, [](const Result<void>& /*result*/) {});
-  ASSERT_TRUE(network.run_until([&] { return disk.is_halted(); }, 1s));
-  alice.kill();
-  disk.set_operation_limit(std::nullopt);
-  ASSERT_EQ(disk.list_directory("/state/transfers")->size(), 2);  // The undo log and one record.
-  disk.set_capacity(0);
-  alice.start();
-  network.run_for(1s);
-  ASSERT_THAT(try_confirm_files(std::array{ids[2]}), IsOk());
-  disk.set_capacity(kFileSize);
-  restart_after_power_loss();
-
-  create_source("edited", 20);
-  const std::array new_ids{queue_file("edited"), queue_file("unchanged")};
-  network.run_for(10s);
-  EXPECT_THAT(list_failures(alice), IsEmpty());
-  EXPECT_THAT(list_inbox(), ElementsAre("confirmed", "edited", "edited (1)", "unchanged"));
-  ASSERT_THAT(try_confirm_files(new_ids), IsOk());
-  restart_after_power_loss();
-  EXPECT_THAT(disk.list_directory("/state/transfers").value(), IsEmpty());
-}
-
 TEST_F(SenderStorageTest, FailedConfirmationAttemptUndoesNoLaterOne) {
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
                        create_and_send("2", 10)};
   ASSERT_TRUE(wait_for_completion(3));
   alice.get_disk().set_read_only(true);
-  alice.get_disk().delay_read_only(6);  // The undo log and two deletions.
+  alice.get_disk().delay_read_only(1);  // A part of the commit.
   EXPECT_THAT(try_confirm_files(ids), IsError(ErrorCode::kIo, "read-only"));
   alice.get_disk().set_read_only(false);
   ASSERT_THAT(alice.get_manager().confirm_transfer(ids[1], get_time()), IsOk());
@@ -889,23 +860,10 @@ TEST_F(SenderStorageTest, FailedConfirmationAttemptUndoesNoLaterOne) {
   EXPECT_NE(send_file("1"), ids[1]);
 }
 
-TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesNoCommitId) {
-  const std::array ids{create_and_send("0", 10), create_and_send("1", 10),
-                       create_and_send("2", 10)};
-  ASSERT_TRUE(wait_for_completion(3));
-  alice.get_disk().set_unreadable_prefix("/state/transfers/" + to_string(ids[2]));
-  EXPECT_THAT(try_confirm_files(ids), IsError(ErrorCode::kIo, "unreadable"));
-  alice.get_disk().set_unreadable_prefix("");
-  EXPECT_THAT(try_confirm_files(std::span(ids).first(1)), IsOk());
-  network.run_for(1s);
-  restart_after_power_loss();
-  EXPECT_EQ(count_transfers(), 2);
-}
-
 TEST_F(SenderStorageTest, ReservedSpaceStoresAConfirmationOnAFullCopyOnWriteDisk) {
   const std::array ids{create_and_send("0", 10), create_and_send("1", 10)};
   ASSERT_TRUE(wait_for_completion(2));
-  fill_copy_on_write_disk();
+  fill_disk(*this, /*is_copy_on_write=*/true);
   alice.get_manager().confirm_transfers(ids, get_time());
   EXPECT_THAT(sync_transfers(), IsOk());
   restart_after_power_loss();
@@ -916,7 +874,7 @@ TEST_F(SenderStorageTest, ReservedSpaceDeliversTheQueueOfAFullCopyOnWriteDisk) {
   bob.kill();
   send_files(20);
   ASSERT_THAT(sync_transfers(), IsOk());
-  fill_copy_on_write_disk();
+  fill_disk(*this, /*is_copy_on_write=*/true);
   bob.start();
   EXPECT_TRUE(wait_for_completion(20));
   EXPECT_THAT(list_failures(alice), IsEmpty());
@@ -998,7 +956,7 @@ TEST_F(SenderStorageTest, CancellationReachesTheReceiverAfterAnOutageAndARestart
     world.network.run_for(1min);
     EXPECT_THAT(list_failures(world.bob), ElementsAre(TransferFailure::kCancelledByPeer));
     EXPECT_THAT(world.list_inbox(), IsEmpty());
-    EXPECT_THAT(world.alice.get_disk().list_directory("/state/transfers").value(), IsEmpty());
+    EXPECT_THAT(list_stored_items(world.alice), IsEmpty());
   }
 }
 
@@ -1012,15 +970,14 @@ TEST_F(SenderStorageTest, CancellationJustBeforeACloseTakesEffect) {
   EXPECT_EQ(count_transfers(), 0);
   EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kCancelledByPeer));
   EXPECT_THAT(list_inbox(), IsEmpty());
-  // Expected to fail (files9-2): neither run reports the result.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_failures(alice).size(), 1), "list_failures");
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kCancelled));
 }
 
 TEST_F(SenderStorageTest, FailureDuringACloseIsReportedAtTheNextStart) {
   bob.kill();
-  create_and_send("map", 10);
+  const std::array ids{create_and_send("map", 10)};
   ASSERT_THAT(sync_transfers(), IsOk());
-  alice.get_manager().defer_all_failures();
+  alice.get_manager().defer_failures(ids);
   bob.get_settings().max_size_bytes = 1;
   bob.start();
   network.run_for(1min);
@@ -1034,13 +991,13 @@ TEST_F(SenderStorageTest, FailureDuringACloseIsReportedAtTheNextStart) {
 
 TEST_F(SenderStorageTest, MissingSourceFoundBeforeACloseIsReportedAtTheNextStart) {
   bob.kill();
-  create_and_send("map", 10);
+  const std::array ids{create_and_send("map", 10)};
   ASSERT_THAT(sync_transfers(), IsOk());
   alice.close();
   ASSERT_THAT(alice.get_disk().remove_file("/outbox/map"), IsOk());
   alice.start();
   network.run_for(1s);  // The event awaits Bob's abort confirmation.
-  alice.get_manager().defer_all_failures();
+  alice.get_manager().defer_failures(ids);
   bob.start();
   network.run_for(1min);
   EXPECT_THAT(list_failures(alice), IsEmpty());
@@ -1111,8 +1068,8 @@ TEST_F(SourceComparisonTest, DetectsAnEditWithTheSameMetadataDuringTheRepetition
   submit_and_wait_for_comparison();
   submit_and_wait_for_comparison();
   replace_and_submit(/*modification_stamp=*/1);
-  // Expected to fail (fix25-1): the third submission compares only size and time.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_failures(alice).size(), 1), "list_failures");
+  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
 }
 
 TEST_F(SourceComparisonTest, FrequentSubmissionsReadTheSourceAtMostTwice) {

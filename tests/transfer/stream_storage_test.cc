@@ -150,19 +150,11 @@ TEST_F(StreamStorageTest, ContinuesAfterRelease010HasAppended) {
   VirtualFileSystem& disk = alice.get_disk();
   ASSERT_THAT(write_durably(disk, spool_path_, kPartSize, Bytes(kPartSize, 2)), IsOk());
   content_.resize(2 * kPartSize, 2);
-  // Release 0.1.0 rewrites a slot with a new size and checksum, and keeps all other bytes.
-  constexpr std::size_t kSizeOffset = 34;
-  constexpr std::size_t kFixedSize = 74;
-  const auto file =
-      disk.open_file("/state/transfers/" + to_string(id_) + ".transfer", OpenMode::kWrite).value();
-  const std::size_t slot_size = file->get_info()->size / 2;
-  for (const std::size_t offset : {std::size_t{0}, slot_size}) {
-    Bytes slot(kFixedSize + 4 + 6 + spool_path_.size());
-    ASSERT_THAT(read_exactly(*file, offset, slot), IsOk());
-    ByteWriter(MutableByteView(slot).subspan(kSizeOffset)).write(std::uint64_t{2 * kPartSize});
-    ASSERT_THAT(file->write(offset, slot), IsOk());
-    ASSERT_THAT(file->write(offset + slot.size(), compute_content_hash(slot)), IsOk());
-  }
+  TransferRecord record = take_stored_records(alice).at(0).record;
+  record.size = 2 * kPartSize;
+  record.acknowledged.hash = {};
+  record.is_legacy = true;
+  put_legacy_record(disk, record);
   alice.start();
   write_part(3);
   expect_delivery();
@@ -191,10 +183,14 @@ TEST_F(StreamStorageTest, DamagedBytesOfACompleteStreamAreReported) {
   EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kReceiverIoError));
 }
 
-TEST_F(StreamStorageTest, CompletesAlthoughTheRecordCannotBeSaved) {
+TEST_F(StreamStorageTest, CompletionIsReportedOnceItIsStored) {
   ASSERT_THAT(finish_stream(), IsOk());
-  network.run_for(10ms);
-  alice.get_disk().set_unreadable_prefix("/state/transfers/" + to_string(id_));
+  ASSERT_TRUE(network.run_until(
+      [&] { return read_stored_rows(alice.get_disk()).records.at(0).record.may_be_delivered; },
+      1s));
+  alice.get_disk().set_read_only(true);
+  EXPECT_FALSE(wait_for_completion());
+  alice.get_disk().set_read_only(false);
   EXPECT_TRUE(wait_for_completion());
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "transfer/partial_path.h"
+#include "transfer/stored_rows.h"
 #include "transfer/testbed/test_device.h"
 
 namespace roamlink::test {

@@ -158,7 +158,7 @@ std::optional<Event> Endpoint::poll_event() { return wait_event({}); }
 
 std::optional<Event> Endpoint::wait_event(Duration timeout) {
   if (driver_->get_core().is_inherited()) return std::nullopt;
-  return driver_->get_core().get_events().pop_event(timeout);
+  return driver_->get_core().take_event(timeout);
 }
 
 int Endpoint::get_event_descriptor() const {

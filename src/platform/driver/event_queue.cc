@@ -11,6 +11,10 @@ TransferProgressEvent* find_progress(Event& event) {
   return std::get_if<TransferProgressEvent>(std::get_if<TransferEvent>(&event));
 }
 
+StreamWritableEvent* find_writable(Event& event) {
+  return std::get_if<StreamWritableEvent>(std::get_if<TransferEvent>(&event));
+}
+
 const TransferCompletedEvent* find_completion(const Event& event) {
   return std::get_if<TransferCompletedEvent>(std::get_if<TransferEvent>(&event));
 }
@@ -25,6 +29,8 @@ void BlockingEventQueue::push_event(Event event) {
     if (events_.empty() && uses_notification_) notification_.set();
     if (TransferProgressEvent* progress = find_progress(events_.emplace_back(std::move(event)))) {
       progress_events_[progress->transfer] = progress;
+    } else if (StreamWritableEvent* writable = find_writable(events_.back())) {
+      writable_events_[writable->transfer] = writable;
     } else if (const TransferCompletedEvent* completion = find_completion(events_.back())) {
       completion_events_[completion->transfer] = completion;
       drop_withdrawn_events();
@@ -39,6 +45,16 @@ bool BlockingEventQueue::coalesce_event(const Event& event) {
   }
   const auto* const transfer_event = std::get_if<TransferEvent>(&event);
   if (transfer_event == nullptr) return false;
+  if (const auto* writable = std::get_if<StreamWritableEvent>(transfer_event)) {
+    if (const auto queued = writable_events_.find(writable->transfer);
+        queued != writable_events_.end()) {
+      *queued->second = *writable;
+      return true;
+    }
+  } else if (std::holds_alternative<TransferFailedEvent>(*transfer_event)) {
+    // The event of a reopened stream must not overtake its failure.
+    writable_events_.erase(get_transfer_id(*transfer_event));
+  }
   const auto queued = progress_events_.find(get_transfer_id(*transfer_event));
   if (queued == progress_events_.end()) return false;
   if (const auto* progress = std::get_if<TransferProgressEvent>(transfer_event)) {
@@ -64,6 +80,10 @@ Event BlockingEventQueue::take_oldest_event() {
     if (queued != progress_events_.end() && queued->second == progress) {
       progress_events_.erase(queued);
     }
+  } else if (const StreamWritableEvent* writable = find_writable(events_.front())) {
+    const auto queued = writable_events_.find(writable->transfer);
+    if (queued != writable_events_.end() && queued->second == writable)
+      writable_events_.erase(queued);
   } else if (const TransferCompletedEvent* completion = find_completion(events_.front())) {
     completion_events_.erase(completion->transfer);
     withdrawn_transfers_.erase(completion->transfer);

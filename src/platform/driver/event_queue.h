@@ -56,6 +56,7 @@ class BlockingEventQueue {
   std::deque<Event> events_;
   absl::flat_hash_set<CallId> calls_with_frame_event_;
   absl::flat_hash_map<TransferId, TransferProgressEvent*> progress_events_;
+  absl::flat_hash_map<TransferId, StreamWritableEvent*> writable_events_;
   /// Any other queued TransferCompletedEvent is withdrawn.
   absl::flat_hash_map<TransferId, const TransferCompletedEvent*> completion_events_;
   /// The transfers of which no result was taken since a withdrawal.

@@ -10,6 +10,7 @@ GuardedCore::GuardedCore(EventLoop& media_loop, LogFunction log)
 void GuardedCore::start(const std::shared_ptr<const DeviceIdentity>& identity,
                         EndpointEnvironment environment, const EndpointSettings& settings) {
   core_.emplace(identity, environment, settings, read_core_time());
+  core_->get_transfers().use_external_event_queue();
   timer_.set_deadline(kDistantPast);
 }
 
@@ -20,7 +21,6 @@ void GuardedCore::close() {
   std::unique_lock lock(mutex_);
   if (!core_) return;
   TimePoint now = read_clock();
-  core_->get_transfers().defer_all_failures();
   core_->close_calls(now);
   advance_core(*core_, now);
   for (const TimePoint end_time = now + kMaxCloseWait;
@@ -68,7 +68,22 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
   };
   log_new_error(core.get_pool_error(), logged_pool_error_);
   log_new_error(core.get_peer_version_error(), logged_peer_version_error_);
+  log_new_error(core.get_transfers().get_storage_error(), logged_storage_error_);
   timer_.set_deadline(std::min(retry_time, core.get_next_timeout()));
+}
+
+std::optional<Event> GuardedCore::take_event(Duration timeout) {
+  for (TimePoint start_time = read_clock();;) {
+    std::optional<Event> event = events_.pop_event(timeout);
+    const auto* const failure =
+        event ? std::get_if<TransferFailedEvent>(std::get_if<TransferEvent>(&*event)) : nullptr;
+    const auto take_failure = [&](EndpointCore& core, TimePoint /*now*/) -> Result<bool> {
+      return core.get_transfers().take_failure(*failure);
+    };
+    if (failure == nullptr || update_core(take_failure).value_or(true)) return event;
+    const TimePoint now = read_clock();
+    timeout -= std::min(timeout, now - std::exchange(start_time, now));
+  }
 }
 
 std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {

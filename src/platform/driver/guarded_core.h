@@ -64,6 +64,8 @@ class GuardedCore {
 
   /// Runs due timers and finished storage tasks.
   void advance();
+  /// Waits up to `timeout` for the application's next event.
+  [[nodiscard]] std::optional<Event> take_event(Duration timeout);
   [[nodiscard]] std::optional<Frame> receive_frame(CallId call, Duration timeout);
 
   /// Only for use inside `update_core` and `read_core`.
@@ -86,6 +88,7 @@ class GuardedCore {
   LogFunction log_;
   std::string logged_pool_error_;
   std::string logged_peer_version_error_;
+  std::string logged_storage_error_;
   LinkTable links_;
   EventFilter event_filter_;
   std::optional<EndpointCore> core_;

@@ -1,0 +1,90 @@
+#include "transfer/transfer_event_queue.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+std::pair<TransferId, std::size_t> make_key(const TransferEvent& event) {
+  return {std::visit([](const auto& alternative) { return alternative.transfer; }, event),
+          event.index()};
+}
+
+}  // namespace
+
+void TransferEventQueue::raise_event(TransferEvent event) {
+  const auto key = make_key(event);
+  const bool is_writable = std::holds_alternative<StreamWritableEvent>(event);
+  if (const auto queued =
+          is_writable ? indexed_events_.extract(key) : decltype(indexed_events_)::node_type()) {
+    events_.erase(queued.mapped());
+  }
+  const bool is_indexed = is_writable || std::holds_alternative<TransferCompletedEvent>(event);
+  events_.push_back(std::move(event));
+  if (is_indexed) indexed_events_[key] = std::prev(events_.end());
+}
+
+void TransferEventQueue::raise_stored_failure(const StoredFailure& failure) {
+  const bool is_deferred = deferred_ids_.erase(failure.event.transfer) > 0;
+  add_failure(failure, is_deferred ? FailureState::kDeferred : FailureState::kRaised);
+}
+
+void TransferEventQueue::restore_failure(const StoredFailure& failure, bool is_raised) {
+  latest_sequence_ = std::max(latest_sequence_, failure.sequence);
+  add_failure(failure, is_raised ? FailureState::kRestored : FailureState::kDeferred);
+}
+
+void TransferEventQueue::add_failure(const StoredFailure& failure, FailureState state) {
+  if (state != FailureState::kDeferred) events_.emplace_back(failure.event);
+  // This bounds the database of an application that takes no events.
+  if (untaken_failures_.size() >= kMaxStoredTransferCount) {
+    obsolete_failures_.emplace_back(failure.event.transfer, failure.sequence);
+    return;
+  }
+  untaken_failures_.emplace(failure.event.transfer,
+                            UntakenFailure{failure.sequence, failure.event.message, state});
+}
+
+void TransferEventQueue::withdraw_completion(TransferId id) {
+  if (const auto queued = indexed_events_.extract(make_key(TransferCompletedEvent{id}))) {
+    events_.erase(queued.mapped());
+  }
+}
+
+void TransferEventQueue::withdraw_earlier_failures(TransferId id) {
+  for (auto [entry, end] = untaken_failures_.equal_range(id); entry != end;) {
+    UntakenFailure& failure = entry->second;
+    if (failure.state == FailureState::kRestored || failure.state == FailureState::kDeferred) {
+      obsolete_failures_.emplace_back(id, failure.sequence);
+    }
+    if (failure.state == FailureState::kRestored) failure.state = FailureState::kWithdrawn;
+    entry = failure.state == FailureState::kDeferred ? untaken_failures_.erase(entry)
+                                                     : std::next(entry);
+  }
+}
+
+std::optional<TransferEvent> TransferEventQueue::poll_event() {
+  if (events_.empty()) return std::nullopt;
+  const auto entry = indexed_events_.find(make_key(events_.front()));
+  if (entry != indexed_events_.end() && entry->second == events_.begin()) {
+    indexed_events_.erase(entry);
+  }
+  TransferEvent event = std::move(events_.front());
+  events_.pop_front();
+  return event;
+}
+
+bool TransferEventQueue::take_failure(const TransferFailedEvent& event) {
+  const auto [begin, end] = untaken_failures_.equal_range(event.transfer);
+  const auto entry = std::find_if(begin, end, [&](const auto& untaken) {
+    return untaken.second.state != FailureState::kDeferred &&
+           untaken.second.message == event.message;
+  });
+  if (entry == end) return true;
+  const bool is_withdrawn = entry->second.state == FailureState::kWithdrawn;
+  if (!is_withdrawn) obsolete_failures_.emplace_back(event.transfer, entry->second.sequence);
+  untaken_failures_.erase(entry);
+  return !is_withdrawn;
+}
+
+}  // namespace roamlink

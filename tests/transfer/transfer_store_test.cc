@@ -1,0 +1,176 @@
+#include <fmt/format.h>
+
+#include "support/result_matchers.h"
+#include "transfer/stored_rows.h"
+
+namespace roamlink::test {
+namespace {
+
+using testing::HasSubstr;
+
+TransferRecord make_record(std::uint64_t index) {
+  return {.id = TransferId{mix_bits(index + 1)},
+          .peer = "bob",
+          .name = std::to_string(index),
+          .submission_index = index};
+}
+
+StoreChange make_insertion(std::uint64_t count) {
+  StoreChange change;
+  for (std::uint64_t index = 0; index < count; ++index) {
+    change.rows.records.push_back({make_record(index)});
+  }
+  return change;
+}
+
+StoreRows load_rows(VirtualFileSystem& disk) {
+  TransferStore store(kRecordDirectory);
+  StoreRows rows = store.load_rows(disk).value();
+  EXPECT_EQ(store.get_damage_report(), "");
+  return rows;
+}
+
+/// Stores `count` records, and leaves none of them in the write-ahead log.
+void create_database(VirtualFileSystem& disk, std::uint64_t count) {
+  TransferStore store(kRecordDirectory);
+  ASSERT_THAT(store.commit_change(disk, make_insertion(count)), IsOk());
+  store.save_uptime(disk);
+}
+
+TEST(TransferStoreTest, LoadCreatesNoFile) {
+  VirtualFileSystem disk;
+  EXPECT_THAT(load_rows(disk).records, testing::IsEmpty());
+  EXPECT_EQ(disk.get_operation_count(), 0);
+}
+
+TEST(TransferStoreTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
+  VirtualFileSystem disk;
+  TransferStore store(kRecordDirectory);
+  StoreChange change = make_insertion(1);
+  ASSERT_THAT(store.commit_change(disk, change), IsOk());
+  TransferRecord& record = change.rows.records[0].record;
+  record.acknowledged.size = 1000;
+  disk.set_operation_limit(disk.get_operation_count() + 2);
+  ASSERT_TRUE(store.commit_changes(disk, {&change, 1}).at(0).error().may_be_committed);
+  disk.set_operation_limit(std::nullopt);
+
+  ASSERT_EQ(load_rows(disk).records.at(0).record, record);
+  disk.lose_power(0);
+  EXPECT_EQ(load_rows(disk).records.at(0).record, record);
+}
+
+TEST(TransferStoreTest, CrashAtAnyOperationLeavesAllOfAChangeOrNothing) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    const std::size_t count = seed % 3 == 0 ? 90 : 3;
+    StoreChange removal{.rows = {.failures = {{{make_record(0).id}}}}};
+    for (std::size_t index = 0; index < count; ++index) {
+      removal.removed_ids.push_back(make_record(index).id);
+    }
+    bool is_halted = true;
+    for (std::uint64_t operation_count = 0; is_halted; ++operation_count) {
+      SCOPED_TRACE(fmt::format("seed {}, operation {}", seed, operation_count));
+      VirtualFileSystem disk;
+      TransferStore store(kRecordDirectory);
+      disk.set_operation_limit(operation_count);
+      const bool is_inserted = store.commit_change(disk, make_insertion(count)).has_value();
+      if (seed >= 20) store.save_uptime(disk);
+      const bool is_removed = store.commit_change(disk, removal).has_value();
+      is_halted = disk.is_halted();
+      EXPECT_EQ(is_removed, !is_halted);
+      disk.set_operation_limit(std::nullopt);
+      if (seed % 4 != 1) disk.lose_power(seed);
+
+      const StoreRows rows = load_rows(disk);
+      const std::pair counts(rows.records.size(), rows.failures.size());
+      EXPECT_TRUE(counts == std::pair(0UL, 1UL) ||
+                  (!is_removed && counts == std::pair(count, 0UL)) ||
+                  (!is_inserted && counts == std::pair(0UL, 0UL)));
+      disk.lose_power(0);
+      EXPECT_EQ(load_rows(disk).records.size(), rows.records.size());
+    }
+  }
+}
+
+TEST(TransferStoreTest, DamagedPageIsReportedAndLosesOnlyItsOwnRows) {
+  constexpr std::uint64_t kCount = 200;
+  constexpr std::uint64_t kPageSize = 1024;
+  VirtualFileSystem original;
+  create_database(original, kCount);
+  std::size_t total_loss_count = 0;
+  for (std::uint64_t offset = 0; offset < original.get_info(kDatabasePath)->size;
+       offset += kPageSize) {
+    SCOPED_TRACE(offset);
+    VirtualFileSystem disk;
+    disk.restore_snapshot(original.take_snapshot());
+    ASSERT_THAT(write_durably(disk, kDatabasePath, offset, Bytes(kPageSize, 0x55)), IsOk());
+    TransferStore store(kRecordDirectory);
+    const StoreRows rows = store.load_rows(disk).value();
+    for (const StoredRecord& stored : rows.records) {
+      EXPECT_EQ(stored.record, make_record(stored.record.submission_index));
+    }
+    if (rows.records.size() < kCount) {
+      EXPECT_THAT(store.get_damage_report(),
+                  HasSubstr(fmt::format(" {} transfers were recovered", rows.records.size())));
+      EXPECT_NE(disk.find_node(kDatabasePath + ".damaged"), nullptr);
+    }
+    total_loss_count += rows.records.size() < kCount - 15 ? 1 : 0;
+    EXPECT_THAT(store.commit_change(disk, make_insertion(kCount)), IsOk());
+    EXPECT_EQ(load_rows(disk).records.size(), kCount);
+  }
+  EXPECT_LE(total_loss_count, 3);  // The two pages of the schema, and the root of the table.
+}
+
+TEST(TransferStoreTest, ChangedByteLosesOneRowThroughACrashAtAnyOperation) {
+  VirtualFileSystem original;
+  create_database(original, 3);
+  Bytes content(original.get_info(kDatabasePath)->size);
+  original.find_node(kDatabasePath)->content.read(0, content);
+  const std::size_t offset = as_string_view(content).find("bob1");
+  bool is_halted = true;
+  for (std::uint64_t operation_count = 0; is_halted; ++operation_count) {
+    VirtualFileSystem disk;
+    disk.restore_snapshot(original.take_snapshot());
+    ASSERT_THAT(write_durably(disk, kDatabasePath, offset, as_byte_view("r")), IsOk());
+    disk.set_operation_limit(disk.get_operation_count() + operation_count);
+    std::ignore = TransferStore(kRecordDirectory).load_rows(disk);
+    is_halted = disk.is_halted();
+    disk.set_operation_limit(std::nullopt);
+    disk.lose_power(operation_count % 4);
+    EXPECT_EQ(TransferStore(kRecordDirectory).load_rows(disk)->records.size(), 2);
+  }
+}
+
+TEST(TransferStoreTest, TruncatedDatabaseKeepsTheRowsOfItsRemainingPages) {
+  VirtualFileSystem disk;
+  create_database(disk, 200);
+  const auto file = disk.open_file(kDatabasePath, OpenMode::kWrite).value();
+  ASSERT_THAT(file->truncate(file->get_info()->size - 2048), IsOk());
+  TransferStore store(kRecordDirectory);
+  EXPECT_GE(store.load_rows(disk)->records.size(), 170);
+  EXPECT_THAT(store.get_damage_report(), HasSubstr("damaged"));
+}
+
+TEST(TransferStoreTest, ReadErrorIsNoDamage) {
+  VirtualFileSystem disk;
+  create_database(disk, 200);
+  disk.set_unreadable_offset(kDatabasePath, 10'000);
+  TransferStore store(kRecordDirectory);
+  EXPECT_THAT(store.load_rows(disk), IsError(ErrorCode::kIo, "unreadable"));
+  EXPECT_FALSE(store.commit_change(disk, make_insertion(1)));
+  disk.set_unreadable_offset(kDatabasePath, 1 << 30);
+  EXPECT_EQ(load_rows(disk).records.size(), 200);
+}
+
+TEST(TransferStoreTest, DatabaseOfANewerReleaseIsKept) {
+  VirtualFileSystem disk;
+  create_database(disk, 1);
+  constexpr std::uint64_t kUserVersionOffset = 63;
+  ASSERT_THAT(write_durably(disk, kDatabasePath, kUserVersionOffset, Bytes{2}), IsOk());
+  EXPECT_THAT(TransferStore(kRecordDirectory).load_rows(disk),
+              IsError(ErrorCode::kUnsupportedVersion, "newer release"));
+  ASSERT_THAT(write_durably(disk, kDatabasePath, kUserVersionOffset, Bytes{1}), IsOk());
+  EXPECT_EQ(load_rows(disk).records.size(), 1);
+}
+
+}  // namespace
+}  // namespace roamlink::test
