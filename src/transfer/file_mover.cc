@@ -29,7 +29,8 @@ Result<bool> FileMover::move_next_part() {
   if (copied_size_ == 0 && source_->rename_file(name_, *target_, name_)) return sync_directories();
   Result<bool> is_done = copy_next_part();
   if (is_done.value_or(false)) {
-    is_done = target_->rename_file(get_copy_name(name_), *target_, name_).and_then(sync_directories);
+    is_done =
+        target_->rename_file(get_copy_name(name_), *target_, name_).and_then(sync_directories);
   }
   if (!is_done) std::ignore = target_->remove_file(get_copy_name(name_));
   return is_done;

@@ -14,7 +14,10 @@ class FileMover {
   /// Only the first `size` bytes of the file `name` need to arrive.
   FileMover(std::shared_ptr<Directory> source, std::shared_ptr<Directory> target, std::string name,
             std::uint64_t size)
-      : source_(std::move(source)), target_(std::move(target)), name_(std::move(name)), size_(size) {}
+      : source_(std::move(source)),
+        target_(std::move(target)),
+        name_(std::move(name)),
+        size_(size) {}
 
   /// Returns false if it must be called again. Moves nothing if the target has the file or the
   /// source does not.

@@ -50,11 +50,10 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
           !is_renamed_ && (error.is_result_unknown || record_.path != directory);
       if (!may_be_permanent) return is_done;
       error.is_mount_missing = false;
-      is_done = fail_once(error, "if that lasts, the next attempt receives the file again")
-                    .and_then([&] {
-                      return withdraw_intent(file_system).map_error(to_receiver_error);
-                    })
-                    .map([] { return true; });
+      is_done =
+          fail_once(error, "if that lasts, the next attempt receives the file again")
+              .and_then([&] { return withdraw_intent(file_system).map_error(to_receiver_error); })
+              .map([] { return true; });
       if (!is_done) return is_done;
     }
   }
@@ -82,7 +81,7 @@ TransferResult<DirectoryChain> PartialFile::open_destination(FileSystem& file_sy
     return receive_directory_->open_destination(file_system, root, get_directory_part(record_),
                                                 subdirectories);
   }
-  return record_file_.get_store()
+  return record_writer_.get_store()
       .prepare_directory(file_system, root)
       .and_then([&] { return DirectoryChain::open(file_system, root, ""); })
       .map_error(to_receiver_error);
@@ -146,7 +145,8 @@ Result<void> PartialFile::open_file(FileSystem& file_system, const std::string& 
   TransferRecord record = record_;
   record.path = directory;
   record.stored_name.clear();
-  // A transfer that does not fit stores nothing. A crash may have left a ready file without an intent.
+  // A transfer that does not fit stores nothing. A crash may have left a ready file without an
+  // intent.
   return (is_stored() ? restore_partial_file(*staging_directory_, record_.id)
                       : reserve_space(file_system, record_.size + kEntryOverheadSize))
       // The record precedes the partial file, so that no partial file is left without one.
@@ -178,11 +178,12 @@ Result<bool> PartialFile::verify_stored_bytes(FileSystem& file_system) {
 }
 
 Result<void> PartialFile::reserve_space(FileSystem& file_system, std::uint64_t size) {
-  return record_file_.get_store().reserve_space(file_system, record_.id, staging_directory_->get_path(), size);
+  return record_writer_.get_store().reserve_space(file_system, record_.id,
+                                                  staging_directory_->get_path(), size);
 }
 
 void PartialFile::release_space(std::uint64_t size) {
-  record_file_.get_store().release_space(record_.id, size);
+  record_writer_.get_store().release_space(record_.id, size);
 }
 
 TransferResult<bool> PartialFile::append(FileSystem& file_system,
@@ -246,7 +247,7 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
   // If the save fails, the transfer is still refused until the next start.
   record_.phase = RecordPhase::kFailed;
   record_.failure = failure;
-  const Result<void> saved = record_file_.save(file_system, record_);
+  const Result<void> saved = record_writer_.save(file_system, record_);
   if (!keeps_bytes) {
     if (staging_directory) std::ignore = remove_staging_files(*staging_directory, record_.id);
     std::ignore = remove_bytes(file_system);
@@ -276,7 +277,7 @@ void PartialFile::remove(FileSystem& file_system) {
 }
 
 void PartialFile::remove_record(FileSystem& file_system) {
-  std::ignore = record_file_.remove(file_system);
+  std::ignore = record_writer_.remove(file_system);
 }
 
 TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,
@@ -285,9 +286,10 @@ TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,
   if (size == 0) return Bytes();
   if (!spool_reader_) spool_reader_ = std::make_unique<SpoolReader>();
   Result<Bytes> data =
-      file_system.open_file(get_partial_path(record_.path, record_.id), OpenMode::kRead).and_then([&](const auto& file) {
-        return spool_reader_->read(*file, record_.acknowledged, offset, size);
-      });
+      file_system.open_file(get_partial_path(record_.path, record_.id), OpenMode::kRead)
+          .and_then([&](const auto& file) {
+            return spool_reader_->read(*file, record_.acknowledged, offset, size);
+          });
   if (data) return std::move(*data);
   const ErrorCode code = data.error().code;
   if (record_.phase != RecordPhase::kTransferring ||
@@ -301,7 +303,7 @@ TransferResult<std::optional<Bytes>> PartialFile::read(FileSystem& file_system,
 }
 
 Result<void> PartialFile::save_record(FileSystem& file_system, TransferRecord record) {
-  return record_file_.save(file_system, record).map([&] { record_ = std::move(record); });
+  return record_writer_.save(file_system, record).map([&] { record_ = std::move(record); });
 }
 
 Result<void> PartialFile::save_phase(FileSystem& file_system, RecordPhase phase) {

@@ -6,6 +6,7 @@
 #include "transfer/file_mover.h"
 #include "transfer/file_verifier.h"
 #include "transfer/receive_directory.h"
+#include "transfer/record_writer.h"
 #include "transfer/spool_reader.h"
 #include "transfer/staging_files.h"
 
@@ -19,15 +20,15 @@ namespace roamlink {
 /// file or was renamed. A file gets its name only after its bytes were read back and matched.
 class PartialFile {
  public:
-  PartialFile(TransferRecord record, RecordFile record_file,
+  PartialFile(TransferRecord record, RecordWriter record_writer,
               std::shared_ptr<ReceiveDirectory> receive_directory)
       : record_(std::move(record)),
-        record_file_(std::move(record_file)),
+        record_writer_(std::move(record_writer)),
         receive_directory_(std::move(receive_directory)) {}
 
   /// Returns the record as last saved.
   [[nodiscard]] const TransferRecord& get_record() const { return record_; }
-  [[nodiscard]] bool is_stored() const { return record_file_.is_stored(); }
+  [[nodiscard]] bool is_stored() const { return record_writer_.is_stored(); }
 
   /// Finds the result of an interrupted rename, moves the partial file to `directory`, and checks
   /// its bytes against the record, which it resets if they are lost. Returns false if it must be
@@ -115,7 +116,7 @@ class PartialFile {
   TransferResult<void> finish_recovery(FileSystem& file_system);
 
   TransferRecord record_;
-  RecordFile record_file_;
+  RecordWriter record_writer_;
   std::shared_ptr<ReceiveDirectory> receive_directory_;
   std::shared_ptr<Directory> staging_directory_;  ///< Holds the partial file. Null while closed.
   std::unique_ptr<File> file_;                    ///< Null while closed and during a delivery.

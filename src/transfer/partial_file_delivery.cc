@@ -143,8 +143,7 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
       return make_error(ErrorCode::kNotFound,
                         fmt::format("{} was moved or removed", final_directory.get_path()));
     }
-    Result<void> renamed =
-        staging_directory_->rename_file(ready_name, final_directory, name);
+    Result<void> renamed = staging_directory_->rename_file(ready_name, final_directory, name);
     is_renamed_ = renamed.has_value();
     // A rename that reports an I/O error can have taken effect.
     if (!renamed && renamed.error().code == ErrorCode::kIo && !verifier.is_unchanged()) {
@@ -153,12 +152,16 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
     return renamed;
   };
   if (!verifier.is_unchanged()) return DeliveryStep::kFileChanged;
-  const Result<void> prepared = verifier.get_name() == ready_name ? Result<void>() : verifier.rename_file(ready_name).and_then([&] {
-    return create_intent_marker(*staging_directory_, record_.id);
-  });
+  const Result<void> prepared =
+      verifier.get_name() == ready_name
+          ? Result<void>()
+          : verifier.rename_file(ready_name).and_then([&] {
+              return create_intent_marker(*staging_directory_, record_.id);
+            });
   return prepared
       .and_then([&] {
-        return create_stored_file(final_directory, get_base_name(delivery_->record.name), rename_file);
+        return create_stored_file(final_directory, get_base_name(delivery_->record.name),
+                                  rename_file);
       })
       .and_then([&]() -> Result<DeliveryStep> {
         if (is_renamed_ != true) return DeliveryStep::kFileChanged;
@@ -185,7 +188,10 @@ Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::st
   record_.path = root;
   return sync_if_present(final_directory)
       .and_then([&] { return sync_if_present(staging_directory_.get()); })
-      .and_then([&] { is_rename_durable_ = true; return save_phase(file_system, RecordPhase::kCompleted); })
+      .and_then([&] {
+        is_rename_durable_ = true;
+        return save_phase(file_system, RecordPhase::kCompleted);
+      })
       .map([&] {
         if (staging_directory_) std::ignore = remove_staging_files(*staging_directory_, record_.id);
       });
@@ -198,7 +204,9 @@ TransferResult<void> PartialFile::start_recovery(FileSystem& file_system,
   const auto inspect_root = [&](const std::string& root) {
     return receive_directory_->check_mounts(file_system, root, record_.stored_name).and_then([&] {
       return inspect_rename(file_system, root, record_)
-          .map([&](RenameEvidence evidence) { return Recovery{root, std::move(evidence)}; })
+          .map([&](RenameEvidence evidence) {
+            return Recovery{root, std::move(evidence)};
+          })
           .map_error(to_receiver_error);
     });
   };

@@ -43,7 +43,8 @@ TransferResult<void> ReceiveDirectory::check_mounts(FileSystem& file_system,
         !is_within(destination, directory)) {
       continue;
     }
-    const std::string identity_path = path + directory.substr(root.size()) + "/" + get_identity_name(identity);
+    const std::string identity_path =
+        path + directory.substr(root.size()) + "/" + get_identity_name(identity);
     const Result<bool> has_identity = check_existence(file_system, identity_path);
     if (!has_identity) return tl::unexpected(to_receiver_error(has_identity.error()));
     if (*has_identity) continue;
@@ -140,12 +141,14 @@ std::shared_ptr<Directory> ReceiveDirectory::share_directory(std::shared_ptr<Dir
 void start_registration(std::shared_ptr<ReceiveDirectory> receive_directory, std::string path,
                         TransferStorage& storage, TimePoint now) {
   const TransferId queue_id{std::hash<std::string>()(path)};
-  StorageTask register_task = [receive_directory = std::move(receive_directory), path](FileSystem& file_system) {
+  StorageTask register_task = [receive_directory = std::move(receive_directory),
+                               path](FileSystem& file_system) {
     receive_directory->register_directory(file_system, path);
     return [](TimePoint /*time*/) {};
   };
   storage.submit_detached_task(
-      [&storage, queue_id, path = std::move(path), register_task = std::move(register_task)](FileSystem& file_system) {
+      [&storage, queue_id, path = std::move(path),
+       register_task = std::move(register_task)](FileSystem& file_system) {
         const bool is_on_mount = file_system.get_mount_depth(path).value_or(0) > 0;
         return [&storage, queue_id, register_task, is_on_mount](TimePoint time) {
           if (is_on_mount) storage.submit_task(queue_id, register_task, time);

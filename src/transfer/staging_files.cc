@@ -32,7 +32,8 @@ Result<void> remove_from_chain(FileSystem& file_system, const std::string& root,
       result = result.and_then([&] { return remove_staging_files(*directory, record.id); });
     }
     // A killed process may have deleted the marker without a sync.
-    if (record.phase == RecordPhase::kCompleted) std::ignore = chain->get_staging_directory()->sync();
+    if (record.phase == RecordPhase::kCompleted)
+      std::ignore = chain->get_staging_directory()->sync();
     return result;
   });
 }
@@ -43,8 +44,10 @@ Result<bool> has_both_names(const RenameEvidence& evidence, const TransferRecord
   if (!evidence.final_directory) return false;
   // Releases before 0.4.0 renamed the partial file itself.
   Directory& directory = *evidence.staging_directory;
-  const Result<FileInfo> partial = directory.get_info(get_ready_name(record.id)).or_else(
-      [&](const Error& /*error*/) { return directory.get_info(get_partial_name(record.id)); });
+  const Result<FileInfo> partial =
+      directory.get_info(get_ready_name(record.id)).or_else([&](const Error& /*error*/) {
+        return directory.get_info(get_partial_name(record.id));
+      });
   const Result<FileInfo> target =
       evidence.final_directory->get_info(std::string(get_base_name(record.stored_name)));
   if (!partial) return tl::unexpected(partial.error());

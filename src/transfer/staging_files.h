@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "transfer/directory_chain.h"
-#include "transfer/record_file.h"
+#include "transfer/transfer_record.h"
 
 // The hidden files of an incoming transfer, in the staging directory of its destination: the
 // partial file, and during its delivery the ready file and the intent marker. All functions block.

@@ -13,7 +13,8 @@ TEST(FileVerifierTest, DetectsChangeOfBytesThatItHasAlreadyRead) {
   generate_synthetic_content(1, 0, content);
   VirtualFileSystem disk;
   disk.put_file("/map", SparseContent(1, kSize));
-  FileVerifier verifier(disk.open_directory("/").value(), "map", {kSize, compute_content_hash(content)});
+  FileVerifier verifier(disk.open_directory("/").value(), "map",
+                        {kSize, compute_content_hash(content)});
   ASSERT_EQ(verifier.verify_next_part().value(), FileVerifier::Verdict::kUnfinished);
   EXPECT_TRUE(verifier.is_unchanged());
 

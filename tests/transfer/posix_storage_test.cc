@@ -84,18 +84,19 @@ class PosixStorageTest : public testing::Test {
   }
 
   PartialFile create_partial_file(const TransferRecord& record) {
-    return {record, RecordFile(store_, record.id), std::make_shared<ReceiveDirectory>(store_)};
+    return {record, RecordWriter(store_), std::make_shared<ReceiveDirectory>(store_)};
   }
 
   /// Stores a file whose content is its name, and returns its path below the receive directory.
   /// `moved_path` is where the file is expected instead, if it is not empty.
   std::string receive_file(const std::string& name, const fs::path& moved_path = {}) {
     const auto id = static_cast<TransferId>(++transfer_count_);
-    PartialFile file = create_partial_file({.id = id, .size = name.size(), .name = name, .path = inbox_});
+    PartialFile file =
+        create_partial_file({.id = id, .size = name.size(), .name = name, .path = inbox_});
     EXPECT_EQ(file.open(file_system_, inbox_), true);
     const std::array parts{SharedBytes{nullptr, as_byte_view(name)}};
     auto is_done = file.append(file_system_, parts,
-                            PrefixDigest{name.size(), compute_content_hash(as_byte_view(name))});
+                               PrefixDigest{name.size(), compute_content_hash(as_byte_view(name))});
     while (is_done == false) is_done = file.publish(file_system_);
     EXPECT_EQ(file.get_record().phase, RecordPhase::kCompleted);
     EXPECT_EQ(read_text(moved_path.empty() ? inbox_ / file.get_record().stored_name : moved_path),
@@ -141,9 +142,11 @@ TEST_F(PosixStorageTest, FileFollowsThePathOfAReceiveDirectoryThatMovesBeforeThe
 }
 
 TEST_F(PosixStorageTest, SuspendedFileFollowsThePathOfAMovedReceiveDirectory) {
-  PartialFile file = create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
+  PartialFile file =
+      create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
   ASSERT_EQ(file.open(file_system_, inbox_), true);
-  ASSERT_EQ(file.append(file_system_, std::array{SharedBytes{nullptr, as_byte_view("a")}}, {}), true);
+  ASSERT_EQ(file.append(file_system_, std::array{SharedBytes{nullptr, as_byte_view("a")}}, {}),
+            true);
   fs::rename(inbox_, outside_);
   file.suspend(file_system_);
   EXPECT_TRUE(fs::is_empty(outside_));
@@ -152,7 +155,8 @@ TEST_F(PosixStorageTest, SuspendedFileFollowsThePathOfAMovedReceiveDirectory) {
 }
 
 TEST_F(PosixStorageTest, CancellationDeletesThePartialFileInAMovedReceiveDirectory) {
-  PartialFile file = create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
+  PartialFile file =
+      create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
   ASSERT_EQ(file.open(file_system_, inbox_), true);
   fs::rename(inbox_, outside_);
   EXPECT_THAT(file.abandon(file_system_, TransferFailure::kCancelled, false), IsOk());

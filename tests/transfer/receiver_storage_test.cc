@@ -22,8 +22,8 @@ TEST_F(ReceiverStorageTest, ReadsTheFileBackFromTheDisk) {
 }
 
 TEST_F(ReceiverStorageTest, UnreadableRecordLosesNoBytes) {
-  const TransferId id = interrupt_transfer();
-  bob.get_disk().set_unreadable_prefix(fmt::format("/state/transfers/{}", to_string(id)));
+  interrupt_transfer();
+  bob.get_disk().set_unreadable_prefix(kDatabasePath);
   bob.start();
   bob.get_disk().set_unreadable_prefix("");
   ASSERT_TRUE(wait_for_completion());
@@ -162,7 +162,7 @@ TEST_F(ReceiverStorageTest, RemembersADeliveryUntilTheSenderHasForgottenIt) {
     ASSERT_THAT(alice.get_manager().confirm_transfer(event.transfer, get_time()), IsOk());
   }
   network.run_for(30 * 24h);
-  EXPECT_THAT(list_records(), ElementsAre(testing::EndsWith(".transfer"), "uptime"));
+  EXPECT_THAT(list_records(), ElementsAre("map"));
   send_file("map");
   ASSERT_TRUE(wait_for_completion(101));
   EXPECT_EQ(list_inbox().size(), 101);

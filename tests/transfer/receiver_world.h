@@ -30,7 +30,8 @@ class ReceiverWorld : public TransferWorld {
     return is_halted;
   }
 
-  /// Moves Bob's directory `source` with its entries, also between mounts, as another program would.
+  /// Moves Bob's directory `source` with its entries, also between mounts, as another program
+  /// would.
   void move_directory(const std::string& source, const std::string& target) {
     VirtualFileSystem& disk = bob.get_disk();
     for (const std::string& path : disk.list_paths()) {
@@ -45,9 +46,7 @@ class ReceiverWorld : public TransferWorld {
     }
   }
 
-  std::vector<std::string> list_records() {
-    return bob.get_disk().list_directory("/state/transfers").value_or(std::vector<std::string>());
-  }
+  std::vector<std::string> list_records() { return list_stored_items(bob); }
 };
 
 }  // namespace roamlink::test
