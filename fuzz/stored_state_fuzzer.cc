@@ -86,14 +86,7 @@ void edit_item(ByteReader& input, Snapshot& snapshot) {
     if (item.kind == kind) items.push_back(&item);
   }
   StoredItem& item = *items[input.read<std::uint8_t>() % items.size()];
-  const std::size_t size = item.content.size();
-  if (!item.key.ends_with(".transfer")) return apply_edit(input, item.content);
-  // A record file has two slots of a fixed size, each of which starts with its fields.
-  constexpr std::size_t kFieldsSize = 160;
-  const auto slot = item.content.begin() + input.read<std::uint8_t>() % 2 * size / 2;
-  Bytes fields(slot, slot + kFieldsSize);
-  apply_edit(input, fields);
-  std::copy_n(fields.begin(), std::min(fields.size(), size / 2), slot);
+  apply_edit(input, item.content);
 }
 
 void run_restart(ByteReader input) {

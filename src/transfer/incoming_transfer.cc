@@ -59,7 +59,7 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecor
   update_usage();
 }
 
-IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredRecord& stored,
+IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredTransferRecord& stored,
                                    TimePoint now)
     : StoredTransfer(context, stored, now),
       file_(std::make_shared<PartialFile>(record_, RecordWriter(context.store, record_))),

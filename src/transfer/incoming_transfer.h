@@ -16,7 +16,7 @@ class IncomingTransfer final : public StoredTransfer {
   /// Constructs a transfer that is stored when its first attempt starts.
   IncomingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
   /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
-  IncomingTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
+  IncomingTransfer(TransferContext& context, const StoredTransferRecord& stored, TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
   /// Returns whether an attempt exists and has neither completed nor failed.

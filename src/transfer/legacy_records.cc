@@ -21,7 +21,7 @@ constexpr std::uint64_t kMaxFileSize = std::uint64_t{1} << 31;
 
 struct Slot {
   std::uint64_t sequence = 0;
-  StoredRecord stored;
+  StoredTransferRecord stored;
   /// If it differs from the record's id, the record counts only while that one exists.
   TransferId commit_id{};
 };
@@ -154,7 +154,7 @@ Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path) 
 
 /// `has_delivery_flag` stands for `may_be_delivered` in every unfinished outgoing file.
 void convert_files(LegacyFiles files, bool has_delivery_flag, StoreRows& rows) {
-  std::map<TransferId, StoredRecord> records;
+  std::map<TransferId, StoredTransferRecord> records;
   for (auto& [id, slot] : files.slots) {
     if (files.slots.contains(slot.commit_id)) {
       records[id] = std::move(slot.stored);

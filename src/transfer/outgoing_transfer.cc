@@ -27,7 +27,7 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, const TransferRecor
       committer_(context, record.id, std::nullopt),
       input_(make_input(context.storage, record)) {}
 
-OutgoingTransfer::OutgoingTransfer(TransferContext& context, const StoredRecord& stored,
+OutgoingTransfer::OutgoingTransfer(TransferContext& context, const StoredTransferRecord& stored,
                                    TimePoint now)
     : StoredTransfer(context, stored, now),
       committer_(context, record_.id, record_),

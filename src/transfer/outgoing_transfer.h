@@ -21,7 +21,7 @@ class OutgoingTransfer final : public StoredTransfer,
   /// Constructs a new transfer, which `submit` starts.
   OutgoingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
   /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
-  OutgoingTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
+  OutgoingTransfer(TransferContext& context, const StoredTransferRecord& stored, TimePoint now);
 
   /// Starts or resumes the transfer. Returns whether it must be added to its peer's queue.
   [[nodiscard]] bool submit();

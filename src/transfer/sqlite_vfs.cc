@@ -19,7 +19,10 @@ constexpr int kMaxPathSize = kMaxSourcePathSize + 64;
 /// SQLite allocates the memory of this object.
 struct OpenFile : sqlite3_file {
   SqliteVfs* vfs = nullptr;
+  const char* path = nullptr;  ///< Valid until the file is closed.
   std::unique_ptr<File> file;
+  /// Open only from a write to the next sync, so that the file system can be or become read-only.
+  std::unique_ptr<File> writable_file;
   bool is_log = false;
   bool has_written_frames = false;  ///< Since the last sync.
 };
@@ -38,8 +41,17 @@ struct SqliteVfs::Callbacks {
     return error_code;
   }
 
+  static Result<void> open_for_writing(OpenFile& file) {
+    if (file.writable_file) return {};
+    return file.vfs->file_system_.open_file(file.path, OpenMode::kWrite).map([&](auto opened) {
+      file.writable_file = std::move(opened);
+    });
+  }
+
   static int close_file(sqlite3_file* handle) {
-    get_open_file(handle).file.reset();
+    OpenFile& file = get_open_file(handle);
+    file.file.reset();
+    file.writable_file.reset();
     return SQLITE_OK;
   }
 
@@ -59,17 +71,24 @@ struct SqliteVfs::Callbacks {
     file.has_written_frames = file.is_log && offset >= kLogHeaderSize;
     file.vfs->has_unsynced_frames_ = false;
     const ByteView bytes(static_cast<const std::uint8_t*>(data), size);
-    return to_code(*file.vfs, file.file->write(offset, bytes), SQLITE_IOERR_WRITE);
+    return to_code(*file.vfs, open_for_writing(file).and_then([&] {
+      return file.writable_file->write(offset, bytes);
+    }),
+                   SQLITE_IOERR_WRITE);
   }
 
   static int truncate_file(sqlite3_file* handle, sqlite3_int64 size) {
     OpenFile& file = get_open_file(handle);
-    return to_code(*file.vfs, file.file->truncate(size), SQLITE_IOERR_TRUNCATE);
+    return to_code(*file.vfs, open_for_writing(file).and_then([&] {
+      return file.writable_file->truncate(size);
+    }),
+                   SQLITE_IOERR_TRUNCATE);
   }
 
   static int sync_file(sqlite3_file* handle, int /*flags*/) {
     OpenFile& file = get_open_file(handle);
-    const Result<void> synced = file.file->sync();
+    const Result<void> synced = (file.writable_file ? file.writable_file : file.file)->sync();
+    file.writable_file.reset();
     file.vfs->has_unsynced_frames_ = std::exchange(file.has_written_frames, false) && !synced;
     return to_code(*file.vfs, synced, SQLITE_IOERR_FSYNC);
   }
@@ -101,10 +120,13 @@ struct SqliteVfs::Callbacks {
     SqliteVfs& owner = get_owner(vfs);
     OpenFile& file = *std::construct_at(static_cast<OpenFile*>(handle));
     if (path == nullptr) return SQLITE_CANTOPEN;  // Temporary data stays in memory.
-    auto opened = owner.file_system_.open_file(path, OpenMode::kWrite);
+    auto opened = owner.file_system_.open_file(path, OpenMode::kRead);
+    if (!opened && opened.error().code == ErrorCode::kNotFound)
+      opened = owner.file_system_.open_file(path, OpenMode::kWrite);
     if (!opened) return to_code(owner, opened, SQLITE_CANTOPEN);
     file.pMethods = &kMethods;
     file.vfs = &owner;
+    file.path = path;
     file.file = std::move(*opened);
     file.is_log = (flags & SQLITE_OPEN_WAL) != 0;
     if (output_flags != nullptr) *output_flags = flags;

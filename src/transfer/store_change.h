@@ -9,7 +9,7 @@
 
 namespace roamlink {
 
-struct StoredRecord {
+struct StoredTransferRecord {
   TransferRecord record;
   Duration save_uptime{};  ///< TransferStore::get_uptime when the record was last saved.
 };
@@ -33,7 +33,7 @@ struct DirectoryIdentity {
 };
 
 struct StoreRows {
-  std::vector<StoredRecord> records;
+  std::vector<StoredTransferRecord> records;
   std::vector<StoredFailure> failures;
   std::vector<DirectoryIdentity> directories;
   std::vector<StoredUptime> uptimes;  ///< At most one.

@@ -21,7 +21,7 @@ template <typename Row>
 struct Table;
 
 template <>
-struct Table<StoredRecord> {
+struct Table<StoredTransferRecord> {
   static constexpr std::string_view kName = "transfers";
   static constexpr std::string_view kKey = "id";
 

@@ -12,7 +12,8 @@ StoredTransfer::StoredTransfer(TransferContext& context, TransferRecord record,
       activity_time_(activity_time),
       peer_id_(compute_device_id(record_.peer)) {}
 
-StoredTransfer::StoredTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now)
+StoredTransfer::StoredTransfer(TransferContext& context, const StoredTransferRecord& stored,
+                               TimePoint now)
     : StoredTransfer(context, stored.record,
                      now - (context.store->get_uptime() - stored.save_uptime)) {}
 

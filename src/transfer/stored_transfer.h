@@ -39,7 +39,7 @@ class RateMeter {
 class StoredTransfer {
  public:
   StoredTransfer(TransferContext& context, TransferRecord record, TimePoint activity_time);
-  StoredTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
+  StoredTransfer(TransferContext& context, const StoredTransferRecord& stored, TimePoint now);
   StoredTransfer(const StoredTransfer&) = delete;
   StoredTransfer& operator=(const StoredTransfer&) = delete;
   virtual ~StoredTransfer() = default;

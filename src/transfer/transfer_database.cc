@@ -30,6 +30,12 @@ Result<void> sync_file(FileSystem& file_system, const std::string& path) {
   });
 }
 
+Result<std::pair<std::uint64_t, std::uint64_t>> read_file_id(FileSystem& file_system,
+                                                             const std::string& path) {
+  return file_system.get_info(path).map(
+      [](const FileInfo& info) { return std::pair(info.device, info.inode); });
+}
+
 Result<void> copy_file(FileSystem& file_system, const std::string& source,
                        const std::string& target) {
   return file_system.open_file(source, OpenMode::kRead).and_then([&](const auto& file) {
@@ -87,10 +93,11 @@ Result<StoreRows> TransferDatabase::load_rows(FileSystem& file_system) {
   const Result<void> synced = sync_file(file_system, path_ + kLogSuffix).and_then([&] {
     return file_system.sync_directory(directory_);
   });
-  const bool needs_sync = std::ranges::any_of(rows->records, [](const StoredRecord& stored) {
-    return stored.record.direction == TransferDirection::kIncoming &&
-           stored.record.phase != RecordPhase::kConfirmed;
-  });
+  const bool needs_sync =
+      std::ranges::any_of(rows->records, [](const StoredTransferRecord& stored) {
+        return stored.record.direction == TransferDirection::kIncoming &&
+               stored.record.phase != RecordPhase::kConfirmed;
+      });
   if (synced) return rows;
   connection_.reset();  // The next commit repeats the sync of the directory.
   return needs_sync ? tl::unexpected(synced.error()) : std::move(rows);
@@ -115,7 +122,11 @@ Result<void> TransferDatabase::open_connection(FileSystem& file_system) {
         return connection.execute_script(fmt::format(
             "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = {}", kCheckpointPageCount));
       })
-      .map([&] { connection_ = std::move(*opened); });
+      .and_then([&] { return read_file_id(file_system, path_); })
+      .map([&](auto file_id) {
+        file_id_ = file_id;
+        connection_ = std::move(*opened);
+      });
 }
 
 Result<void> TransferDatabase::create_database(FileSystem& file_system, StoreRows rows) {
@@ -143,7 +154,7 @@ Result<void> TransferDatabase::rebuild_database(FileSystem& file_system, const E
   if (has_error(rows, ErrorCode::kCorruptData)) rows = StoreRows();
   if (!rows) return tl::unexpected(rows.error());
   std::set<TransferId> ids;
-  for (const StoredRecord& stored : rows->records) ids.insert(stored.record.id);
+  for (const StoredTransferRecord& stored : rows->records) ids.insert(stored.record.id);
   return copy_file(file_system, path_, copy_path)
       .and_then([&] { return create_database(file_system, std::move(*rows)); })
       .map([&] {
@@ -205,6 +216,10 @@ CommitResult TransferDatabase::try_commit(FileSystem& file_system,
   // SQLite rolls back by itself after some errors, and then this statement fails harmlessly.
   std::ignore = connection_->execute("ROLLBACK");
   return tl::unexpected(std::move(error));
+}
+
+void TransferDatabase::close_if_moved(FileSystem& file_system) {
+  if (connection_ && read_file_id(file_system, path_) != file_id_) connection_.reset();
 }
 
 void TransferDatabase::write_checkpoint() {

@@ -26,6 +26,8 @@ class TransferDatabase {
   CommitResult commit_changes(FileSystem& file_system, std::span<const StoreChange* const> changes);
   /// Empties the write-ahead log, in which a damaged byte loses all later commits.
   void write_checkpoint();
+  /// Closes a database that is no longer at its path, so that the next commit uses that path.
+  void close_if_moved(FileSystem& file_system);
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
   /// Returns a message about the latest rebuild, once, or an empty string.
   std::string take_damage_report() { return std::exchange(damage_report_, {}); }
@@ -40,6 +42,7 @@ class TransferDatabase {
   std::string directory_;
   std::string path_;
   std::unique_ptr<SqliteConnection> connection_;
+  std::pair<std::uint64_t, std::uint64_t> file_id_;  ///< The device and the inode of the open file.
   std::string damage_report_;
 };
 

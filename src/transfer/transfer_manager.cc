@@ -353,10 +353,10 @@ class TransferManager::Implementation {
     for (const StoredFailure& failure : rows->failures) {
       context_.events.restore_failure(failure, /*is_raised=*/!context_.settings.is_temporary);
     }
-    for (StoredRecord& stored : rows->records) restore_transfer(stored, now);
+    for (StoredTransferRecord& stored : rows->records) restore_transfer(stored, now);
   }
 
-  void restore_transfer(StoredRecord& stored, TimePoint now) {
+  void restore_transfer(StoredTransferRecord& stored, TimePoint now) {
     TransferRecord& record = stored.record;
     if (record.phase == RecordPhase::kReserved) {
       context_.reserved_records.emplace(record.name, record);

@@ -57,7 +57,7 @@ Result<StoreRows> TransferStore::load_rows(FileSystem& file_system) {
     const bool is_outgoing = record.direction == TransferDirection::kOutgoing;
     record.path = is_outgoing ? get_partial_path(record_directory_, record.id) : record_directory_;
   }
-  std::ranges::stable_sort(rows->records, {}, [](const StoredRecord& stored) {
+  std::ranges::stable_sort(rows->records, {}, [](const StoredTransferRecord& stored) {
     return std::pair(stored.record.submission_index, stored.save_uptime);
   });
   const std::scoped_lock lock(mutex_);
@@ -75,10 +75,11 @@ Result<void> TransferStore::migrate_legacy_records(FileSystem& file_system, Stor
   StoreChange change{legacy->rows};
   std::set<TransferId> stored_ids;
   if (!change.rows.records.empty()) {
-    for (const StoredRecord& stored : rows.records) stored_ids.insert(stored.record.id);
+    for (const StoredTransferRecord& stored : rows.records) stored_ids.insert(stored.record.id);
   }
-  std::erase_if(change.rows.records,
-                [&](const StoredRecord& stored) { return stored_ids.contains(stored.record.id); });
+  std::erase_if(change.rows.records, [&](const StoredTransferRecord& stored) {
+    return stored_ids.contains(stored.record.id);
+  });
   if (!rows.directories.empty()) change.rows.directories.clear();
   if (!change.rows.records.empty()) {
     const CommitResult committed =
@@ -126,6 +127,7 @@ void TransferStore::commit_requests(FileSystem& file_system,
   for (const CommitRequest* request : requests) {
     for (const StoreChange& change : request->changes) changes.push_back(&change);
   }
+  database_.close_if_moved(file_system);
   const Result<void> prepared = load_result_.and_then([&] {
     return database_.is_open() ? Result<void>() : prepare_directory(file_system, record_directory_);
   });
@@ -150,6 +152,7 @@ Result<void> TransferStore::commit_change(FileSystem& file_system, const StoreCh
 
 void TransferStore::save_uptime(FileSystem& file_system) {
   const std::scoped_lock lock(database_mutex_);
+  database_.close_if_moved(file_system);
   if (!load_result_ || !database_.is_open()) return;
   // The commit that follows a checkpoint invalidates the log's frames, but keeps its space.
   database_.write_checkpoint();

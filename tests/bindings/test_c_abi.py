@@ -30,7 +30,7 @@ def test_library_exports_exactly_the_header():
 def test_library_needs_no_codec_storage_engine_or_logger():
     dependencies = re.findall(r"NEEDED +(\S+)", run_tool("objdump", "--private-headers"))
     assert any("sodium" in name for name in dependencies)
-    assert not re.search("opus|sndfile|asound|sqlite|lmdb|rocksdb|spdlog", " ".join(dependencies))
+    assert not re.search("opus|sndfile|asound|lmdb|rocksdb|spdlog", " ".join(dependencies))
 
 
 def test_python_declarations_match_the_header():

@@ -13,6 +13,7 @@ import roamlink
 from roamlink import Status, _native, events
 
 from lab.process import wait_until
+from tests.support.stored_transfers import list_stored_names
 
 
 def wait_for_event(endpoint, event_type):
@@ -212,13 +213,40 @@ def test_edited_file_does_not_get_the_completion_of_the_earlier_run(alice, calle
             assert isinstance(wait_for_event(endpoint, result_types), expected_type)
 
 
+def test_reopened_stream_has_no_stale_writable_event(alice):
+    for size in (1000, 2000):
+        with roamlink.Endpoint(
+            state_directory=alice.state_directory, discovers_links=False
+        ) as endpoint:
+            endpoint.sync_transfers()
+            stream = endpoint.open_stream("bob", "log")
+            endpoint.sync_transfers()
+            while (offset := wait_for_event(endpoint, events.StreamWritable).offset_bytes) < size:
+                stream.write_stream(offset, bytes(size - offset))
+
+
+def test_failure_that_is_not_taken_before_a_close_is_reported_by_the_next_run(alice, tmp_path):
+    with roamlink.Endpoint(
+        state_directory=alice.state_directory, discovers_links=False
+    ) as endpoint:
+        endpoint.send_file("bob", tmp_path / "missing")
+        endpoint.sync_transfers()
+    for expected_count in (1, 0):
+        with roamlink.Endpoint(
+            state_directory=alice.state_directory, discovers_links=False
+        ) as endpoint:
+            endpoint.sync_transfers()
+            taken = iter(lambda: endpoint.wait_event(0), None)
+            assert sum(isinstance(each, events.TransferFailed) for each in taken) == expected_count
+
+
 def test_sync_transfers_tells_whether_a_submission_is_stored(alice, bob, caller, tmp_path):
     bob.start_up().terminate()
     (tmp_path / "map.bin").write_bytes(bytes(10))
     record_directory = alice.state_directory / "transfers"
     caller.send_file("bob", tmp_path / "map.bin", "first")
     caller.sync_transfers()
-    assert len(list(record_directory.glob("*.transfer"))) == 1
+    assert list_stored_names(alice) == ["first"]
     record_directory.rename(tmp_path / "moved")
     record_directory.touch()
     caller.send_file("bob", tmp_path / "map.bin", "second")

@@ -16,6 +16,7 @@ import pytest
 
 from lab.process import wait_until
 from lab.sandbox import BUILD_DIRECTORY, find_program
+from tests.support.stored_transfers import list_stored_names
 
 
 def write_random_file(path, size):
@@ -184,7 +185,7 @@ def test_repeating_a_partly_failed_send_duplicates_nothing(alice, bob, tmp_path)
 
 
 def count_records(device):
-    return len(list(device.state_directory.glob("transfers/*.transfer")))
+    return len(list_stored_names(device))
 
 
 @pytest.fixture

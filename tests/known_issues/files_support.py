@@ -39,7 +39,7 @@ def wait_for_progress(send, min_bytes=1):
 def start_up_with_library(device, tmp_path, source_name, *options):
     """Start `up` with the C file `source_name` preloaded."""
     library = tmp_path / "preload.so"
-    source = Path(__file__).with_name(source_name)
+    source = Path(__file__).parent / source_name
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     command = [find_program("roamlink"), "up", "--json", "--state-dir", device.state_directory]
     up = device.pool.start_process("env", f"LD_PRELOAD={library}", *command, *options)

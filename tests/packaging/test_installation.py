@@ -142,7 +142,7 @@ def test_installed_headers_compile_without_the_source_tree(prefix):
 def test_library_has_no_codec_storage_or_command_line_dependency(prefix):
     dependencies = run_command("ldd", prefix / "lib/libroamlink.so").stdout
     assert "libsodium" in dependencies
-    for name in ["opus", "sndfile", "asound", "sqlite", "spdlog", "libcsv"]:
+    for name in ["opus", "sndfile", "asound", "spdlog", "libcsv"]:
         assert name not in dependencies
 
 

@@ -73,3 +73,21 @@ def test_relay_asks_the_devices_of_its_journal_to_bind_again(scenario, expected)
         lambda: any(packet.payload.startswith(b"\x6a") for packet in server.wired.read_capture()),
         "a proof request",
     )
+
+
+@pytest.mark.parametrize(("version", "reason"), [("0.2.0", "peer_unreachable"), ("0.3.0", None)])
+def test_cancellation_while_the_receiver_is_offline_claims_only_what_is_stored(
+    scenario, version, reason
+):
+    """A record of 0.2.0 does not say whether the last byte was sent."""
+    scenario.restore_fixture(FIXTURE_DIRECTORY / f"{version}.tar.xz")
+    (record_path,) = (scenario.alice.state_directory / "transfers").glob("*.transfer")
+    scenario.fleet.start_servers()
+    scenario.alice.start()
+    cancel = scenario.alice.start_command("cancel", record_path.stem)
+    assert cancel.wait_for_exit() == (1 if reason else 0)
+    assert scenario.alice.process.wait_for_event("transfer_failed")["reason"] == (
+        reason or "cancelled"
+    )
+    scenario.bob.start()
+    assert scenario.bob.process.wait_for_event("transfer_failed")["reason"] == "cancelled_by_peer"

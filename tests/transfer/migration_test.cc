@@ -67,7 +67,7 @@ std::vector<TransferRecord> put_legacy_files(VirtualFileSystem& disk) {
 std::vector<TransferRecord> load_records(VirtualFileSystem& disk, TransferStore& store) {
   std::vector<TransferRecord> records;
   const StoreRows rows = store.load_rows(disk).value();
-  for (const StoredRecord& stored : rows.records) records.push_back(stored.record);
+  for (const StoredTransferRecord& stored : rows.records) records.push_back(stored.record);
   return records;
 }
 

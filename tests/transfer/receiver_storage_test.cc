@@ -320,7 +320,7 @@ TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
 TEST_F(ReceiverStorageTest, FileCancelledAfterADiskFailureAtEveryOperationIsNeverDelivered) {
   std::map<TransferFailure, int> counts;
   for (const bool restarts : {true, false}) {
-    for (std::uint64_t operation_count = 0; operation_count < 25; ++operation_count) {
+    for (std::uint64_t operation_count = 0; operation_count < 80; ++operation_count) {
       SCOPED_TRACE(fmt::format("restart {}, operation {}", restarts, operation_count));
       ReceiverWorld world;
       VirtualFileSystem& disk = world.bob.get_disk();
@@ -421,8 +421,8 @@ TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesO
     world.create_and_send("photos/map", 1000);
     if (!world.crash_receiver(operation_index)) break;
     VirtualFileSystem& disk = world.bob.get_disk();
-    // The first operation after the rename records it.
-    if (!disk.rename_file("/inbox/photos/map", "/archived") || ++rename_count == 1) continue;
+    // The first two writes after the rename are the commit that records it.
+    if (!disk.rename_file("/inbox/photos/map", "/archived") || ++rename_count <= 2) continue;
     world.bob.start();
     ASSERT_TRUE(world.wait_for_completion());
     EXPECT_EQ(disk.find_node("/inbox/photos/map"), nullptr);
@@ -440,7 +440,7 @@ TEST_F(ReceiverStorageTest, FileChangedAfterAKillDuringTheSyncsOfItsRenameIsNoDe
     world.create_and_send("map", 1000);
     if (!world.crash_receiver(operation_index)) break;
     VirtualFileSystem& disk = world.bob.get_disk();
-    // The first operation after the rename records it.
+    // The first two writes after the rename are the commit that records it.
     if (!disk.get_info("/inbox/map") || ++rename_count == 1) continue;
     ASSERT_THAT(disk.open_file("/inbox/map", OpenMode::kWrite).value()->truncate(10), IsOk());
     world.bob.start();

@@ -167,7 +167,10 @@ TEST_F(RefusalTest, FullTableRefusesSubmissionsAndOffers) {
 }
 
 TEST_F(RefusalTest, SenderWithFullDiskStillSends) {
-  alice.get_disk().set_capacity(0);
+  alice.get_manager().reserve_record_space(get_time());
+  network.run_for(1s);
+  alice.get_disk().set_capacity(1 << 30);
+  alice.get_disk().set_capacity((1 << 30) - alice.get_disk().get_free_bytes("/").value());
   send_file("map");
   ASSERT_TRUE(wait_for_completion());
   EXPECT_TRUE(has_received("map", 1000));

@@ -31,7 +31,7 @@ inline std::vector<std::string> list_stored_items(TestDevice& device) {
       device.get_disk().list_directory(kRecordDirectory).value_or(std::vector<std::string>());
   std::erase_if(names, [](const std::string& name) { return name.starts_with("transfers.db"); });
   const StoreRows rows = read_stored_rows(device.get_disk());
-  for (const StoredRecord& stored : rows.records) names.push_back(stored.record.name);
+  for (const StoredTransferRecord& stored : rows.records) names.push_back(stored.record.name);
   for (const StoredFailure& failure : rows.failures) names.push_back(failure.event.message);
   return names;
 }
@@ -78,7 +78,7 @@ inline void put_legacy_record(VirtualFileSystem& disk, const TransferRecord& rec
 }
 
 /// Deletes the database of the stopped `device`, and returns its records.
-inline std::vector<StoredRecord> take_stored_records(TestDevice& device) {
+inline std::vector<StoredTransferRecord> take_stored_records(TestDevice& device) {
   StoreRows rows = read_stored_rows(device.get_disk());
   for (const std::string& path : {kDatabasePath, kDatabasePath + "-wal"}) {
     EXPECT_TRUE(device.get_disk().remove_file(path));

@@ -1,4 +1,4 @@
-"""A sender on a full Btrfs without the spare file delivers and confirms queued files."""
+"""A sender on a full Btrfs stores, delivers and confirms files."""
 
 import contextlib
 import os
@@ -48,7 +48,6 @@ def fill_file_system(directory):
 
 @pytest.mark.parametrize("options", [["--mixed"], []], ids=["delivery", "confirmation"])
 def test_queued_files_are_sent_from_a_full_disk(alice, bob, tmp_path, photos, options):
-    """Only the record directory is on Btrfs, so deleting the spare file frees nothing."""
     bob.start_receiver().terminate()
     with mount_btrfs(alice, tmp_path, *options) as directory:
         alice.run_command("send", "bob", photos, "--timeout=0.5", expected_status=1)
@@ -64,8 +63,7 @@ def test_whole_state_directory_on_a_full_disk(alice, bob, tmp_path, photos):
     original = shutil.copytree(alice.state_directory, tmp_path / "original")
     with mount_btrfs(alice, tmp_path, "--mixed") as directory:
         alice.state_directory = shutil.copytree(original, directory / "state")
-        alice.run_command("send", "bob", photos, "--timeout=0.5", expected_status=1)
-        (alice.state_directory / "transfers.spare").unlink()
+        alice.start_up().terminate()
         fill_file_system(directory)
         bob.start_receiver()
         alice.run_command("send", "bob", photos)

@@ -208,7 +208,8 @@ def test_sender_with_a_full_disk_resumes(alice, bob, outbox):
     bob.start_receiver()
     source = write_source(outbox / "map.bin", 200 << 20)
     directory = alice.state_directory / "transfers"
-    with mount_file_system(directory, "-t", "tmpfs", "-o", "size=1m,mode=700", "tmpfs"):
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "size=4m,mode=700", "tmpfs"):
+        alice.start_up().terminate()
         fill_file_system(directory / "filler")
         send = alice.start_command("send", "bob", source)
         wait_until(lambda: any(e.get("acknowledged_bytes") for e in send.events), "progress")
@@ -216,6 +217,19 @@ def test_sender_with_a_full_disk_resumes(alice, bob, outbox):
         send = alice.run_command("send", "bob", source)
     assert send.wait_for_event("transfer_started")["offset_bytes"] > 0
     (bob.receive_directory / "map.bin").unlink()
+
+
+@requires_root
+def test_sender_that_cannot_store_a_submission_fails_and_sends_nothing(alice, bob, outbox):
+    bob.start_receiver()
+    source = write_source(outbox / "map.bin", 10)
+    directory = alice.state_directory / "transfers"
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "nr_inodes=1,mode=700", "tmpfs"):
+        send = alice.run_command("send", "bob", source, expected_status=1)
+        assert "No space left" in send.read_stderr()
+        assert not send.get_events("transfer_started")
+    alice.run_command("send", "bob", source)
+    assert [path.name for path in bob.receive_directory.glob("map*")] == ["map.bin"]
 
 
 @requires_root
@@ -237,7 +251,7 @@ def test_file_cancelled_after_a_read_only_disk_is_not_delivered(alice, bob, outb
 
 
 @requires_root
-def test_send_after_a_failed_confirmation_makes_no_second_copy(alice, bob, outbox):
+def test_send_after_a_read_only_disk_makes_no_second_copy(alice, bob, outbox):
     source = write_source(outbox / "map.bin", 10)
     bob.start_receiver().terminate()
     directory = alice.state_directory / "transfers"
@@ -247,7 +261,7 @@ def test_send_after_a_failed_confirmation_makes_no_second_copy(alice, bob, outbo
         alice.start_up().wait_for_event("transfer_completed")
         subprocess.run(["mount", "-o", "remount,ro", directory], check=True)
         send = alice.run_command("send", "bob", source, expected_status=1)
-        assert "may not be recorded" in send.read_stderr()
+        assert "Read-only" in send.read_stderr()
         subprocess.run(["mount", "-o", "remount,rw", directory], check=True)
         alice.run_command("send", "bob", source)
     assert [path.name for path in bob.receive_directory.glob("map*")] == ["map.bin"]

@@ -105,7 +105,7 @@ TEST(TransferStoreTest, DamagedPageIsReportedAndLosesOnlyItsOwnRows) {
     ASSERT_THAT(write_durably(disk, kDatabasePath, offset, Bytes(kPageSize, 0x55)), IsOk());
     TransferStore store(kRecordDirectory);
     const StoreRows rows = store.load_rows(disk).value();
-    for (const StoredRecord& stored : rows.records) {
+    for (const StoredTransferRecord& stored : rows.records) {
       EXPECT_EQ(stored.record, make_record(stored.record.submission_index));
     }
     if (rows.records.size() < kCount) {

@@ -1,19 +1,20 @@
-"""U19: `send --timeout` does not expire while an end hashes the file's acknowledged bytes."""
+"""`send --timeout` does not expire while an end hashes the file's acknowledged bytes."""
 
 import subprocess
 from pathlib import Path
 
-import pytest
-from files_support import MIB, start_up_with_library, wait_for_progress, write_random_file
-
 from lab.sandbox import find_program
+from tests.known_issues.files_support import (
+    MIB,
+    start_up_with_library,
+    wait_for_progress,
+    write_random_file,
+)
 
-LIBRARY_SOURCE = Path(__file__).with_name("files_slow_reads.c")
+LIBRARY_SOURCE = Path(__file__).parent / "tools" / "slow_reads.c"
 HASHED_SIZE = 32 * MIB
 """LIBRARY_SOURCE reads it in 3.4 s."""
 TIMEOUT_S = 2
-
-pytestmark = pytest.mark.xfail(reason="core8-2", strict=False)
 
 
 def test_repeated_send_resumes_from_slow_source(alice, bob, tmp_path):
@@ -33,8 +34,6 @@ def test_repeated_send_resumes_from_slow_source(alice, bob, tmp_path):
 
 def test_send_waits_for_verification_on_slow_receiver(alice, bob, tmp_path):
     source = write_random_file(tmp_path / "video.bin", HASHED_SIZE)
-    start_up_with_library(
-        bob, tmp_path, LIBRARY_SOURCE.name, "--receive-dir", bob.receive_directory
-    )
+    start_up_with_library(bob, tmp_path, LIBRARY_SOURCE, "--receive-dir", bob.receive_directory)
     send = alice.start_command("send", "bob", source, "--timeout", TIMEOUT_S)
     assert send.wait_for_exit(60) == 0, send.read_stderr()
