@@ -6,26 +6,21 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <thread>
 
 #include "base/time_util.h"
 #include "map_distribution.h"
+#include "platform/fleet/revocation_plan.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
 
 /// Since the last reply of any server.
 constexpr Duration kReplyTimeout = 2s;
-
-/// Returns whether a majority of the homes of `name` are up to date, so that one has its record.
-bool has_current_quorum(const PoolSnapshot& pool, const std::string& name) {
-  const HomeServers homes = pool.map->get_home_servers(compute_device_id(name));
-  const std::size_t current_count = std::ranges::count_if(homes, [&](ServerId home) {
-    const auto& status =
-        pool.statuses[pool.map->find_server(home) - pool.map->get_servers().data()];
-    return status && !status->is_recovering();
-  });
-  return current_count > homes.size() / 2;
-}
+/// For servers that have just started or adopted a map.
+constexpr Duration kRecoveryTimeout = 3s;
+constexpr Duration kRecoveryPollInterval = 100ms;
 
 /// Returns those of `issued` and `certificates` that have a name of `revocations`.
 std::vector<Certificate> select_certificates(const UnverifiedRevocations& revocations,
@@ -73,29 +68,49 @@ Result<FleetSnapshot> load_fleet_snapshot(const std::string& fleet_directory) {
 
 struct Verification {
   std::vector<Certificate> registered_certificates;
-  std::set<std::string> stored_names;  ///< A majority has answered and has their tombstones.
+  /// A current quorum has answered and has their tombstones, and the map has all revoked serials.
+  std::set<std::string> stored_names;
   std::set<std::string> missed_names;  ///< With a valid certificate other than their replacement.
-  std::vector<std::string> unanswered_names;
+  std::set<std::string> unconfirmed_names;  ///< No current quorum has answered or stored them.
+  bool lacks_serials = false;  ///< The map revokes a certificate only by its name.
 };
 
+Result<PoolSnapshot> wait_for_recovered_homes(const FleetAuthority& authority, std::span<const std::string> names) {
+  const TimePoint deadline = read_clock() + kRecoveryTimeout;
+  while (true) {
+    Result<PoolSnapshot> pool = distribute_map(authority, kReplyTimeout);
+    const auto is_recovering = [&](const std::string& name) {
+      return is_quorum_recovering(*pool->map, pool->statuses, name);
+    };
+    if (!pool || !pool->check_directory_is_current() || read_clock() >= deadline || std::ranges::none_of(names, is_recovering)) {
+      return pool;
+    }
+    std::this_thread::sleep_for(kRecoveryPollInterval);
+  }
+}
+
 Result<Verification> compare_with_pool(const FleetSnapshot& fleet) {
-  const Result<PoolSnapshot> pool = distribute_map(fleet.authority, kReplyTimeout);
-  if (!pool) return tl::unexpected(pool.error());
-  const ServerIdentity identity = get_operator_identity(fleet.authority);
   const auto keys = std::views::keys(fleet.revocations);
   const std::vector<std::string> names(keys.begin(), keys.end());
+  const Result<PoolSnapshot> pool = wait_for_recovered_homes(fleet.authority, names);
+  if (!pool) return tl::unexpected(pool.error());
+  const ServerIdentity identity = get_operator_identity(fleet.authority);
   const Result<RegisteredCertificates> found =
       find_registered_certificates(identity, pool->statuses, names, kReplyTimeout);
   if (!found) return tl::unexpected(found.error());
 
   Verification result{.registered_certificates = found->certificates,
-                      .unanswered_names = found->unanswered_names};
+                      .stored_names = {names.begin(), names.end()}};
   std::vector<Certificate> stored_certificates;
   for (Certificate& certificate :
        select_certificates(fleet.revocations, fleet.issued, found->certificates)) {
     const bool is_missed = !pool->map->is_revoked(certificate) &&
                            certificate.serial != fleet.revocations.at(certificate.name);
     if (is_missed) result.missed_names.insert(certificate.name);
+    if (lacks_revoked_serial(pool->map->get_revocations(), certificate)) {
+      result.lacks_serials = true;
+      result.stored_names.erase(certificate.name);
+    }
     // A restored directory must learn of a valid phone that has not registered yet.
     if (!is_missed || std::ranges::count(found->certificates, certificate) == 0) {
       stored_certificates.push_back(std::move(certificate));
@@ -104,11 +119,9 @@ Result<Verification> compare_with_pool(const FleetSnapshot& fleet) {
   const Result<std::vector<std::string>> unstored_names =
       store_tombstones(identity, pool->statuses, stored_certificates, kReplyTimeout);
   if (!unstored_names) return tl::unexpected(unstored_names.error());
-  for (const std::string& name : names) {
-    if (has_current_quorum(*pool, name)) result.stored_names.insert(name);
-  }
-  for (const std::string& name : *unstored_names) result.stored_names.erase(name);
-  for (const std::string& name : found->unanswered_names) result.stored_names.erase(name);
+  result.unconfirmed_names.insert(unstored_names->begin(), unstored_names->end());
+  result.unconfirmed_names.insert(found->unanswered_names.begin(), found->unanswered_names.end());
+  for (const std::string& name : result.unconfirmed_names) result.stored_names.erase(name);
   return result;
 }
 
@@ -124,6 +137,23 @@ Result<void> record_verification(const std::string& fleet_directory, const Fleet
   });
 }
 
+Result<void> report_verification(const Verification& verification) {
+  if (!verification.missed_names.empty()) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        fmt::format("the revocation did not cover another phone of {}, which the fleet directory "
+                    "lacked and which is still valid; run 'roamlink fleet revoke' for each that is "
+                    "lost, or 'roamlink fleet enroll --replace'",
+                    fmt::join(verification.missed_names, ", ")));
+  }
+  if (verification.unconfirmed_names.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    fmt::format("the revocation of {} is in effect on the servers that have the map, but no "
+                    "majority of its home servers is up to date and has confirmed it, so it may be incomplete; "
+                    "repair what 'roamlink pool status' shows, and run 'roamlink pool publish'",
+                                fmt::join(verification.unconfirmed_names, ", ")));
+}
+
 }  // namespace
 
 Result<void> import_pool_certificates(const std::string& fleet_directory) {
@@ -134,7 +164,7 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
       });
   if (!found) return tl::unexpected(found.error());
   Result<void> result = FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& fleet) {
-    return fleet.import_certificates(found->certificates);
+    return fleet.import_certificates(found->certificates).and_then([&] { return fleet.complete_name_revocations(); });
   });
   if (!result || found->unanswered_names.empty()) return result;
   return make_error(ErrorCode::kUnavailable,
@@ -177,32 +207,27 @@ Result<void> restore_tombstones(const std::string& fleet_directory) {
 }
 
 Result<void> verify_revocations(const std::string& fleet_directory) {
-  const Result<FleetSnapshot> fleet = load_fleet_snapshot(fleet_directory);
-  if (!fleet) return tl::unexpected(fleet.error());
-  if (fleet->revocations.empty()) return {};
-  Result<Verification> verification = compare_with_pool(*fleet);
-  if (!verification) return tl::unexpected(verification.error());
-  auto& [certificates, verified_names, missed_names, unanswered_names] = *verification;
-  verified_names.insert(missed_names.begin(), missed_names.end());
-  for (const std::string& name : unanswered_names) verified_names.erase(name);
-  if (auto result = record_verification(fleet_directory, *fleet, certificates, verified_names);
-      !result) {
-    return result;
+  while (true) {
+    const Result<FleetSnapshot> fleet = load_fleet_snapshot(fleet_directory);
+    if (!fleet) return tl::unexpected(fleet.error());
+    if (fleet->revocations.empty()) return {};
+    const Result<Verification> verification = compare_with_pool(*fleet);
+    if (!verification) return tl::unexpected(verification.error());
+    const std::vector<Certificate>& certificates = verification->registered_certificates;
+    if (!verification->lacks_serials) {
+      return record_verification(fleet_directory, *fleet, certificates, verification->stored_names)
+          .and_then([&] { return report_verification(*verification); });
+    }
+    if (!is_writable(fleet_directory)) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "a revoked name has a registered phone that the fleet directory lacks, and its "
+                        "revocation needs another pool map; run 'roamlink pool publish' on a writable copy");
+    }
+    Result<void> result = FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& directory) {
+      return directory.import_certificates(certificates).and_then([&] { return directory.complete_name_revocations(); });
+    });
+    if (!result) return result;
   }
-  if (!missed_names.empty()) {
-    return make_error(
-        ErrorCode::kAlreadyExists,
-        fmt::format("the revocation did not cover another phone of {}, which the fleet directory "
-                    "lacked and which is still valid; run 'roamlink fleet revoke' for each that is "
-                    "lost, or 'roamlink fleet enroll --replace'",
-                    fmt::join(missed_names, ", ")));
-  }
-  if (unanswered_names.empty()) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    fmt::format("no home server of {} answered, so the revocation may miss a phone "
-                                "that the fleet directory lacks; run 'roamlink pool publish' when "
-                                "they are reachable",
-                                fmt::join(unanswered_names, ", ")));
 }
 
 }  // namespace roamlink

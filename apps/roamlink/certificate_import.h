@@ -10,13 +10,14 @@
 
 namespace roamlink {
 
-/// Records every certificate of the pool. Fails, after recording the others, if a server does not
-/// answer.
+/// Records every certificate of the pool, and signs the serials of those whose name is revoked.
+/// Fails, after recording the others, if a server does not answer.
 [[nodiscard]] Result<void> import_pool_certificates(const std::string& fleet_directory);
 
 /// Compares the unverified revocations with the certificates in the pool, and gives the pool the
-/// revoked ones. Fails if one has missed a phone, or if no home server of its name answers. It
-/// stays unverified until a majority has answered and stored them.
+/// revoked ones. If the map lacks the serial of one, it signs and delivers another map. Fails if a
+/// name has an unexpected valid phone, or unless a current quorum of its homes has answered and
+/// stored them; the name then stays unverified.
 [[nodiscard]] Result<void> verify_revocations(const std::string& fleet_directory);
 /// Does the same for a command that has given the servers the map in passing, if one of `pool`
 /// accepts it. A revocation that fails stays unverified, so that `verify_revocations` reports it.

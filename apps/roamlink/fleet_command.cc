@@ -28,6 +28,7 @@ struct InitOptions : FleetOptions {
 
 struct RevokeOptions : RevocationOptions {
   std::vector<std::string> names;
+  bool allows_unknown_names = false;
 };
 
 Result<void> run_init(const InitOptions& options) {
@@ -65,7 +66,7 @@ Result<void> run_init(const InitOptions& options) {
 Result<void> sign_revocation(const RevokeOptions& options) {
   auto fleet = open_fleet(options, options.names, /*is_revocation=*/true);
   if (!fleet) return tl::unexpected(fleet.error());
-  return fleet->revoke_devices(options.names).map([&] {
+  return fleet->revoke_devices(options.names, options.allows_unknown_names).map([&] {
     const std::uint64_t epoch = fleet->get_authority().get_pool_map()->get_epoch();
     print_record(
         options.is_json, {{"event", "devices_revoked"}, {"names", options.names}, {"epoch", epoch}},
@@ -74,7 +75,9 @@ Result<void> sign_revocation(const RevokeOptions& options) {
 }
 
 Result<void> run_revoke(const RevokeOptions& options) {
-  return sign_revocation(options).and_then([&] { return publish_revocation(options); });
+  return sign_revocation(options).and_then([&] { return publish_revocation(options); })
+  .and_then([&] { return FleetDirectory::open(options.fleet_directory); })
+  .and_then([&](const FleetDirectory& fleet) { return fleet.check_serials_are_distinct(options.names); });
 }
 
 Result<void> run_list(const FleetOptions& options) {
@@ -115,6 +118,8 @@ void add_revoke_command(CLI::App& fleet) {
        "roamlink fleet revoke --fleet-dir fleet alice"},
       options, run_revoke);
   command.add_option("NAME", options->names, "Device names")->required();
+  command.add_flag("--unknown", options->allows_unknown_names,
+                   "Also accept names that neither the fleet directory nor the pool knows, such as those enrolled after a backup");
   add_publication_flag(command, *options);
 }
 

@@ -1,6 +1,7 @@
 #include "map_distribution.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -24,6 +25,11 @@ bool accepts_map(const RegistryStatus& status, const PoolMap& map) {
 
 ServerIdentity get_operator_identity(const FleetAuthority& authority) {
   return authority.get_server_identity(authority.get_pool_map()->get_servers().front().id);
+}
+
+Result<void> recover_fleet_directory(const std::string& fleet_directory) {
+  if (access(fleet_directory.c_str(), W_OK) != 0) return {};
+  return FleetDirectory::open(fleet_directory).map([](const FleetDirectory&) {});
 }
 
 Result<void> PoolSnapshot::check_directory_is_current() const {

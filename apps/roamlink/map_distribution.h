@@ -12,6 +12,9 @@ namespace roamlink {
 /// Returns an identity with which a command can query the servers of the current map.
 [[nodiscard]] ServerIdentity get_operator_identity(const FleetAuthority& authority);
 
+/// Completes or discards the change of a command that was killed. A read-only copy stays as it is.
+[[nodiscard]] Result<void> recover_fleet_directory(const std::string& fleet_directory);
+
 /// The map of a fleet directory, and the statuses of its servers after they were given that map.
 struct PoolSnapshot {
   std::shared_ptr<const PoolMap> map;

@@ -22,6 +22,7 @@ void add_pool_command(CLI::App& app) {
                        "roamlink pool status --fleet-dir fleet --json"},
                       run_pool_status);
   add_membership_subcommands(pool);
+  add_sync_subcommands(pool);
 }
 
 }  // namespace roamlink

@@ -15,8 +15,10 @@ using PoolOptions = FleetOptions;
 CLI::App& add_pool_subcommand(CLI::App& pool, const CommandHelp& help,
                               const std::function<Result<void>(const PoolOptions&)>& action);
 
-/// Adds `add`, `remove`, `finish`, `publish` and `sync`.
+/// Adds `add`, `remove` and `finish`.
 void add_membership_subcommands(CLI::App& pool);
+/// Adds `publish` and `sync`.
+void add_sync_subcommands(CLI::App& pool);
 
 /// Runs every server of the pool until a termination signal, or until none is left.
 [[nodiscard]] Result<void> run_pool_up(const PoolOptions& options);

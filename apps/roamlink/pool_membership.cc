@@ -1,8 +1,6 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -12,11 +10,11 @@
 #include "common/termination_signal.h"
 #include "map_distribution.h"
 #include "platform/fleet/fleet_directory.h"
+#include "platform/fleet/revocation_plan.h"
 #include "platform/fleet/server_spec.h"
 #include "platform/io/clock.h"
 #include "pool_command.h"
 #include "registry/membership.h"
-#include "wire/replication_messages.h"
 
 namespace roamlink {
 namespace {
@@ -24,13 +22,9 @@ namespace {
 constexpr Duration kQueryTimeout = 500ms;
 /// For a server that did not answer within `kQueryTimeout`, as over a satellite link.
 constexpr Duration kSlowQueryTimeout = 3s;
-constexpr Duration kDownloadTimeout = 3s;
 constexpr auto kPollInterval = 100ms;
 /// For devices to download the joint map, bind at their new homes and tell their peers, over TCP.
 constexpr auto kRelayMigrationDelay = 3s;
-/// A pool may be rebuilt from a backup that lacks the last maps, and no server is left to report
-/// their epoch. Devices use the servers of a copied map only if its epoch is higher than theirs.
-constexpr std::uint64_t kRebuildEpochIncrement = 10'000;
 
 struct MembershipOptions {
   std::vector<std::string> servers;
@@ -252,21 +246,12 @@ Result<void> run_pool_add(const PoolOptions& options, const MembershipOptions& m
   return finish_change(options, membership, change);
 }
 
-bool has_surviving_replica(const PoolMapContents& contents) {
-  return std::ranges::any_of(contents.servers, [](const ServerInfo& server) {
-    return server.state == ServerState::kActive || server.state == ServerState::kLeaving;
-  });
-}
-
 Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions& membership) {
   const ServerState state = membership.is_lost ? ServerState::kLost : ServerState::kLeaving;
   std::vector<std::string> retained_names;
   const auto remove_servers = [&](const FleetAuthority& authority, PoolMapContents& contents) {
     return mark_servers_removed(membership.servers, state, contents).map([&] {
-      if (has_surviving_replica(authority.get_pool_map()->get_contents()) &&
-          !has_surviving_replica(contents)) {
-        contents.epoch += kRebuildEpochIncrement;
-      }
+      start_generation_if_rebuilt(authority.get_pool_map()->get_contents(), read_unix_time_ms(), contents);
       for (const ServerInfo& server : contents.servers) {
         if (server.state == ServerState::kActive &&
             authority.get_pool_map()->find_server(server.id)->state == ServerState::kLeaving) {
@@ -286,14 +271,8 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
   return finish_change(options, membership, {.removed_names = membership.servers});
 }
 
-/// Completes or discards the change of a command that was killed. A read-only copy stays as it is.
-Result<void> recover_fleet_directory(const PoolOptions& options) {
-  if (access(options.fleet_directory.c_str(), W_OK) != 0) return {};
-  return FleetDirectory::open(options.fleet_directory).map([](const FleetDirectory&) {});
-}
-
 Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions& membership) {
-  if (Result<void> result = recover_fleet_directory(options); !result) return result;
+  if (Result<void> result = recover_fleet_directory(options.fleet_directory); !result) return result;
   const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
   if (!authority) return tl::unexpected(authority.error());
   ExpectedChange change;
@@ -304,218 +283,6 @@ Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions
     }
   }
   return finish_change(options, membership, change);
-}
-
-Result<void> run_pool_publish(const PoolOptions& options, bool restores_tombstones) {
-  if (Result<void> result = recover_fleet_directory(options); !result) return result;
-  const Result<MapDelivery> delivery = deliver_map(options.fleet_directory);
-  if (!delivery) return tl::unexpected(delivery.error());
-  if (!delivery->confirmed_names.empty()) {
-    if (Result<void> result = verify_revocations(options.fleet_directory); !result) return result;
-  }
-  if (!delivery->unconfirmed_names.empty()) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        fmt::format(
-            "pool map epoch {} was not confirmed by {}; 'roamlink pool status' shows why. A "
-            "stopped server gets the map from the others when it starts",
-            delivery->epoch, fmt::join(delivery->unconfirmed_names, ", ")));
-  }
-  if (restores_tombstones) {
-    if (Result<void> result = restore_tombstones(options.fleet_directory); !result) return result;
-  }
-  print_record(options.is_json, {{"event", "map_published"}, {"epoch", delivery->epoch}},
-               fmt::format("Every server has pool map epoch {}.", delivery->epoch));
-  return {};
-}
-
-/// Asks the servers of the directory's map. If `server_addresses` has any, or none of those
-/// answers, it asks whichever servers have these addresses, and then the servers of their map.
-Result<std::vector<Bytes>> download_current_maps(const FleetAuthority& authority,
-                                                 const std::vector<std::string>& server_addresses) {
-  const ServerIdentity identity = get_operator_identity(authority);
-  std::vector<ServerInfo> contacts;
-  if (server_addresses.empty()) {
-    contacts = identity.pool_map->get_servers();
-    auto maps = download_pool_maps(identity, contacts, kDownloadTimeout);
-    if (!maps || !maps->empty()) return maps;
-  }
-  for (const std::string& text : server_addresses) {
-    const Result<std::vector<SocketAddress>> addresses = resolve_server_address(text);
-    if (!addresses) return tl::unexpected(addresses.error());
-    for (const SocketAddress& address : *addresses) {
-      contacts.push_back({.base_port = address.get_port(), .addresses = {address}});
-    }
-  }
-  for (ServerInfo& contact : contacts) contact.id = kAnyServerId;
-  auto maps = download_pool_maps(identity, contacts, kDownloadTimeout);
-  if (!maps || maps->empty()) return maps;
-  return PoolMap::decode(maps->front(), identity.authority_key)
-      .and_then([&](const auto& map) {
-        return download_pool_maps(identity, map->get_servers(), kDownloadTimeout);
-      })
-      .map([&](std::vector<Bytes> other_maps) {
-        other_maps.insert(other_maps.end(), maps->begin(), maps->end());
-        return other_maps;
-      });
-}
-
-using PoolMaps = std::vector<std::shared_ptr<const PoolMap>>;
-
-Result<void> append_decoded_maps(const std::vector<Bytes>& encoded_maps,
-                                 const FleetAuthority& authority, PoolMaps& maps) {
-  for (const Bytes& encoded : encoded_maps) {
-    const auto map = PoolMap::decode(encoded, authority.get_authority_key());
-    if (!map) return tl::unexpected(map.error());
-    maps.push_back(*map);
-  }
-  return {};
-}
-
-std::size_t count_continued_maps(const PoolMap& map, const PoolMaps& maps) {
-  return std::ranges::count_if(maps,
-                               [&](const auto& other) { return map.continues_servers_of(*other); });
-}
-
-/// Returns the map whose server list the most servers would accept, given the map of each server in
-/// `maps`. Among equals it prefers `own_map` if a server has it, so that a repeated selection does
-/// not alternate, and otherwise the highest epoch in `maps`.
-const PoolMap* select_base_map(const PoolMap& own_map, const PoolMaps& maps) {
-  const PoolMap* selected = &own_map;
-  std::tuple selected_rank(count_continued_maps(own_map, maps), false, std::uint64_t{0});
-  std::set<std::uint64_t> fingerprints;
-  for (const auto& map : maps) {
-    if (!fingerprints.insert(map->get_fingerprint()).second || own_map.is_successor_of(*map)) {
-      continue;
-    }
-    const std::tuple rank(count_continued_maps(*map, maps),
-                          map->get_fingerprint() == own_map.get_fingerprint(), map->get_epoch());
-    if (rank <= selected_rank) continue;
-    selected = map.get();
-    selected_rank = rank;
-  }
-  return selected;
-}
-
-/// Returns the servers of all `maps`, each once, except pending ones, which are in no quorum.
-std::vector<ServerInfo> list_distinct_servers(const PoolMaps& maps) {
-  std::vector<ServerInfo> servers;
-  std::set<std::pair<ServerId, std::string>> keys;
-  for (const auto& map : maps) {
-    for (const ServerInfo& server : map->get_servers()) {
-      if (server.state == ServerState::kPending) continue;
-      if (keys.emplace(server.id, server.name).second) servers.push_back(server);
-    }
-  }
-  return servers;
-}
-
-/// Signs a map with the servers that `select_base_map` selects and with every known revocation.
-Result<void> sign_merged_map(const PoolOptions& options, const MembershipOptions& membership) {
-  Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
-  if (!fleet) return tl::unexpected(fleet.error());
-  const FleetAuthority& authority = fleet->get_authority();
-  const auto encoded_maps = download_current_maps(authority, membership.servers);
-  if (!encoded_maps) return tl::unexpected(encoded_maps.error());
-  if (encoded_maps->empty()) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "no server answered; run this command where UDP reaches the servers, and if "
-        "all were replaced since the backup, name a current one with --server HOST:PORT");
-  }
-  const PoolMap& own_map = *authority.get_pool_map();
-  const ServerIdentity identity = get_operator_identity(authority);
-  PoolMaps maps;
-  const auto append_maps = [&](const std::vector<Bytes>& encoded) {
-    return append_decoded_maps(encoded, authority, maps);
-  };
-  if (Result<void> result = append_maps(*encoded_maps); !result) return result;
-  const PoolMap* base_map = select_base_map(own_map, maps);
-  if (count_continued_maps(*base_map, maps) < maps.size()) {
-    // The server lists conflict, so the servers that `own_map` lacks count too.
-    PoolMaps all_maps;
-    const Result<void> result =
-        download_pool_maps(identity, list_distinct_servers(maps), kDownloadTimeout)
-            .and_then([&](const auto& encoded) {
-              return append_decoded_maps(encoded, authority, all_maps);
-            });
-    if (!result) return result;
-    if (!all_maps.empty()) base_map = select_base_map(own_map, all_maps);
-    maps.insert(maps.end(), all_maps.begin(), all_maps.end());
-  }
-  PoolMapContents contents = base_map->get_contents();
-  for (const auto& map : maps) contents.epoch = std::max(contents.epoch, map->get_epoch());
-  const bool is_own_map_accepted = std::ranges::all_of(maps, [&](const auto& map) {
-    return map->get_fingerprint() == own_map.get_fingerprint() || own_map.is_successor_of(*map);
-  });
-  // The servers that adopted a conflicting map may be gone, but their peers keep it.
-  const Result<void> downloaded =
-      download_pool_maps(identity, contents.servers, kDownloadTimeout, /*selects_other_maps=*/true)
-          .and_then(append_maps);
-  if (!downloaded) return downloaded;
-  std::set serials(own_map.get_revoked_serials().begin(), own_map.get_revoked_serials().end());
-  for (const auto& map : maps) {
-    serials.insert(map->get_revoked_serials().begin(), map->get_revoked_serials().end());
-  }
-  if (is_own_map_accepted && serials.size() == own_map.get_revoked_serials().size()) {
-    return fleet->restore_server_directories();
-  }
-  contents.revoked_serials.assign(serials.begin(), serials.end());
-  return fleet->publish_pool_map(std::move(contents)).and_then([&] {
-    return fleet->restore_server_directories();
-  });
-}
-
-/// Fails if a server refuses the directory's map for its server list, which no merge can resolve.
-Result<void> check_server_lists_agree(const PoolOptions& options) {
-  const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
-  if (!authority) return tl::unexpected(authority.error());
-  const Result<PoolSnapshot> pool = distribute_map(*authority, kSlowQueryTimeout);
-  if (!pool) return tl::unexpected(pool.error());
-  std::vector<std::string> names;
-  for (std::size_t index = 0; index < pool->statuses.size(); ++index) {
-    if (!pool->statuses[index] || pool->is_map_stored(index)) continue;
-    const ServerInfo& server = pool->map->get_servers()[index];
-    PoolMaps maps;
-    const Result<void> result =
-        download_pool_maps(get_operator_identity(*authority), {&server, 1}, kDownloadTimeout)
-            .and_then([&](const auto& encoded) {
-              return append_decoded_maps(encoded, *authority, maps);
-            });
-    if (!result) return result;
-    if (!maps.empty() && !pool->map->continues_servers_of(*maps.front()) &&
-        !maps.front()->continues_servers_of(*pool->map)) {
-      names.push_back(server.name);
-    }
-  }
-  if (names.empty()) return {};
-  // An erased server cannot recover from one that still has a conflicting map.
-  const std::string advice =
-      names.size() > 1
-          ? "keep their state directories, because replacing them can erase acknowledged records"
-          : fmt::format(
-                "the pool tolerates the loss of one server at a time, so wait until 'roamlink pool "
-                "status' shows all other active and leaving servers up; then stop it, back up its "
-                "state directory, replace that with '{}', start it, and run 'roamlink pool sync' "
-                "again",
-                get_server_directory(options.fleet_directory, names.front()).string());
-  return make_error(
-      ErrorCode::kAlreadyExists,
-      fmt::format("{} adopted a conflicting change of servers from another copy of the fleet "
-                  "directory, and cannot adopt pool map epoch {}; {}",
-                  fmt::join(names, ", "), pool->map->get_epoch(), advice));
-}
-
-Result<void> run_pool_sync(const PoolOptions& options, const MembershipOptions& membership) {
-  return sign_merged_map(options, membership).and_then([&] {
-    // The merged map is published even if a server did not list its certificates.
-    const Result<void> imported = import_pool_certificates(options.fleet_directory);
-    const Result<void> published = run_pool_publish(options, /*restores_tombstones=*/false);
-    if (!published && published.error().code == ErrorCode::kAlreadyExists) {
-      if (Result<void> result = check_server_lists_agree(options); !result) return result;
-    }
-    return published.and_then([&] { return imported; });
-  });
 }
 
 }  // namespace
@@ -552,22 +319,6 @@ void add_membership_subcommands(CLI::App& pool) {
   add_subcommand({"finish", "Complete a 'pool add' or 'pool remove' that was left waiting.",
                   "roamlink pool finish --fleet-dir fleet"},
                  run_pool_finish);
-  add_pool_subcommand(
-      pool,
-      {"publish", "Give the current pool map, with its revocations, to every server.",
-       "roamlink pool publish --fleet-dir fleet"},
-      [](const PoolOptions& options) {
-        return run_pool_publish(options, /*restores_tombstones=*/true);
-      });
-  add_pool_subcommand(
-      pool,
-      {"sync",
-       "Update a restored fleet directory with the pool's servers, devices and revocations.",
-       "roamlink pool sync --fleet-dir fleet"},
-      [=](const PoolOptions& options) { return run_pool_sync(options, *membership); })
-      .add_option("--server", membership->servers,
-                  "A current server, if none of those in the fleet directory still runs")
-      ->type_name("HOST:PORT");
 }
 
 }  // namespace roamlink

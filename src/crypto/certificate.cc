@@ -14,6 +14,7 @@ constexpr std::uint8_t kVersionWithoutAttributes = 1;
 constexpr std::uint8_t kVersionWithAttributes = 2;
 constexpr std::uint64_t kEmergencyAttribute = 1;
 constexpr std::uint64_t kReplacedSerialsAttribute = 2;
+constexpr std::uint64_t kRevocationTimeAttribute = 3;
 constexpr std::string_view kSignatureContext = "roamlink certificate";
 
 bool is_alphanumeric(char character) {
@@ -38,11 +39,16 @@ void encode_attributes(const Certificate& certificate, ByteWriter& writer) {
     attributes.write_varint(certificate.replaced_serials.size() * sizeof(std::uint32_t));
     for (const std::uint32_t serial : certificate.replaced_serials) attributes.write(serial);
   }
+  if (certificate.last_revocation_time_ms != 0) {
+    attributes.write_varint(kRevocationTimeAttribute);
+    attributes.write_varint(kRevocationTimeSize);
+    attributes.write(certificate.last_revocation_time_ms, kRevocationTimeSize);
+  }
   attributes.write_bytes(certificate.unknown_attributes);
   writer.write_sized_bytes(attributes.get_written());
 }
 
-// The types ascend and the list is not empty, so that a certificate has exactly one encoding.
+// The types ascend and no value is a default, so that a certificate has exactly one encoding.
 bool decode_attributes(ByteView encoded, Certificate& certificate) {
   ByteReader reader(encoded);
   std::uint64_t previous_type = 0;
@@ -57,6 +63,10 @@ bool decode_attributes(ByteView encoded, Certificate& certificate) {
       for (ByteReader serials(value); serials.get_remaining_size() >= sizeof(std::uint32_t);) {
         certificate.replaced_serials.push_back(serials.read<std::uint32_t>());
       }
+    } else if (type == kRevocationTimeAttribute) {
+      ByteReader time(value);
+      certificate.last_revocation_time_ms = time.read<std::uint64_t>(kRevocationTimeSize);
+      if (!time.is_complete() || certificate.last_revocation_time_ms == 0) reader.invalidate();
     } else {
       return;
     }
@@ -93,6 +103,7 @@ DeviceId compute_device_id(std::string_view name) {
 void encode_certificate(const Certificate& certificate, ByteWriter& writer) {
   const bool has_attributes = certificate.allows_emergency ||
                               !certificate.replaced_serials.empty() ||
+ certificate.last_revocation_time_ms != 0 ||
                               !certificate.unknown_attributes.empty();
   writer.write(has_attributes ? kVersionWithAttributes : kVersionWithoutAttributes);
   writer.write(certificate.role);

@@ -19,7 +19,9 @@ inline constexpr std::size_t kMaxNameSize = 63;
 /// The size of an encoded certificate without attributes, minus the size of its name.
 inline constexpr std::size_t kCertificateOverhead = 7 + sizeof(PublicKey) + sizeof(Signature);
 inline constexpr std::size_t kMaxCertificateAttributesSize = 31;
-inline constexpr std::size_t kMaxReplacedSerialCount = 6;
+inline constexpr std::size_t kMaxReplacedSerialCount = 4;
+/// The size of an encoded Unix time in milliseconds.
+inline constexpr std::size_t kRevocationTimeSize = 6;
 inline constexpr std::size_t kMaxCertificateSize =
     kCertificateOverhead + kMaxNameSize + 1 + kMaxCertificateAttributesSize;
 
@@ -45,6 +47,8 @@ struct Certificate {
   /// The serials of the last certificates of this name, which were revoked when this one was
   /// issued.
   std::vector<std::uint32_t> replaced_serials;
+  /// The time of the last `NameRevocation` of this name before this certificate, or 0.
+  std::uint64_t last_revocation_time_ms = 0;
   /// The encoded attributes that this release does not know. The signature covers them.
   Bytes unknown_attributes;
 

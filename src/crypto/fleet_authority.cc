@@ -62,6 +62,8 @@ DeviceIdentity FleetAuthority::issue_device(std::string_view name, const PublicK
   const auto serials =
       replaced_serials.last(std::min(replaced_serials.size(), kMaxReplacedSerialCount));
   certificate.replaced_serials.assign(serials.begin(), serials.end());
+  certificate.last_revocation_time_ms =
+      pool_map_->get_revocations().get_revocation_time_ms(compute_device_id(name));
   certificate.signature = sign_certificate(certificate, signing_key_);
   return {{std::move(certificate), PrivateKey{}, get_authority_key(), pool_map_},
           compute_device_id(name),
@@ -102,13 +104,16 @@ Result<void> FleetAuthority::publish_pool_map(PoolMapContents contents) {
   });
 }
 
-Result<void> FleetAuthority::revoke_serials(std::span<const std::uint32_t> serials) {
+Result<void> FleetAuthority::add_revocations(RevocationSet revocations) {
+  std::ranges::sort(revocations.serials);
+  std::ranges::sort(revocations.names);
   PoolMapContents contents = pool_map_->get_contents();
-  std::vector<std::uint32_t>& revoked = contents.revoked_serials;
-  revoked.insert(revoked.end(), serials.begin(), serials.end());
-  std::ranges::sort(revoked);
-  revoked.erase(std::unique(revoked.begin(), revoked.end()), revoked.end());
+  contents.revocations.merge(revocations);
   return publish_pool_map(std::move(contents));
+}
+
+Result<void> FleetAuthority::revoke_serials(std::span<const std::uint32_t> serials) {
+  return add_revocations({.serials = {serials.begin(), serials.end()}});
 }
 
 PrivateKey FleetAuthority::derive_server_key(ServerId id) const {

@@ -41,8 +41,8 @@ class FleetAuthority {
   [[nodiscard]] const std::shared_ptr<const PoolMap>& get_pool_map() const { return pool_map_; }
 
   /// Generates a key pair and certifies it. The certificate names the last
-  /// `kMaxReplacedSerialCount` of `replaced_serials`. Precondition: `validate_device_name(name)`
-  /// succeeds.
+  /// `kMaxReplacedSerialCount` of `replaced_serials`, and the current map does not revoke it by
+  /// name. Precondition: `validate_device_name(name)` succeeds.
   [[nodiscard]] DeviceIdentity issue_device(std::string_view name, RandomSource& random,
                                             DevicePermissions permissions = {},
                                             std::span<const std::uint32_t> replaced_serials = {});
@@ -58,6 +58,8 @@ class FleetAuthority {
   /// Signs `contents` under an epoch above its own and the current one, and makes it the current
   /// map. An error changes nothing.
   [[nodiscard]] Result<void> publish_pool_map(PoolMapContents contents);
+  /// Publishes a map that also has `revocations`, which may be in any order.
+  [[nodiscard]] Result<void> add_revocations(RevocationSet revocations);
   /// Publishes a map that also revokes `serials`.
   [[nodiscard]] Result<void> revoke_serials(std::span<const std::uint32_t> serials);
 

@@ -1,7 +1,7 @@
 #include "crypto/pool_map.h"
 
 #include <algorithm>
-#include <iterator>
+#include <ranges>
 
 #include "crypto/placement_history.h"
 #include "crypto/pool_map_codec.h"
@@ -79,7 +79,7 @@ std::uint64_t PoolMap::get_fingerprint() const {
 
 bool PoolMap::is_successor_of(const PoolMap& earlier) const {
   return get_epoch() > earlier.get_epoch() && continues_servers_of(earlier) &&
-         std::ranges::includes(contents_.revoked_serials, earlier.contents_.revoked_serials);
+         contents_.revocations.includes(earlier.contents_.revocations);
 }
 
 bool PoolMap::continues_servers_of(const PoolMap& earlier) const {
@@ -114,43 +114,56 @@ std::optional<ServerId> PoolMap::find_relay(const SocketAddress& address) const 
   return relay == relays_.end() ? std::nullopt : std::optional(relay->second);
 }
 
-std::shared_ptr<const PoolMap> PoolMap::add_revocations(
-    std::span<const std::uint32_t> serials) const {
-  auto map = std::make_shared<PoolMap>(*this);
-  map->merged_serials_.clear();
-  std::ranges::set_union(get_revoked_serials(), serials, std::back_inserter(map->merged_serials_));
-  return map;
+std::shared_ptr<const PoolMap> PoolMap::merge_revocations(const std::shared_ptr<const PoolMap>& map,
+                                                          const RevocationSet& revocations) {
+  if (map->get_revocations().includes(revocations)) return map;
+  auto merged = std::make_shared<PoolMap>(*map);
+  merged->merged_revocations_.emplace(map->get_revocations()).merge(revocations);
+  return merged;
 }
 
 std::shared_ptr<const PoolMap> PoolMap::merge_revocations(const std::shared_ptr<const PoolMap>& map,
                                                           const PoolMap& source) {
-  const std::vector<std::uint32_t>& serials = map->get_revoked_serials();
-  // Holding a newer map that lacks the own revocations shows neighbors that they need the older
-  // one.
-  const bool is_conflict =
-      !map->other_map_ && source.get_epoch() > map->get_epoch() &&
-      !std::ranges::includes(source.contents_.revoked_serials, map->contents_.revoked_serials);
-  if (!is_conflict && std::ranges::includes(serials, source.get_revoked_serials())) return map;
-  auto merged = std::make_shared<PoolMap>(*map->add_revocations(source.get_revoked_serials()));
-  for (const PoolMap* other : {&source, source.get_other_map()}) {
-    if (other == nullptr ||
-        (!is_conflict && std::ranges::includes(serials, other->contents_.revoked_serials))) {
-      continue;
+  std::shared_ptr<const PoolMap> merged = merge_revocations(map, source.get_revocations());
+  const auto keep_if_needed = [&](const PoolMap& other) {
+    if (!merged->has_signed_revocations(other.contents_.revocations)) {
+      merged = merged->add_other_map(other);
     }
-    merged->other_map_ = std::make_shared<PoolMap>(PoolMap(other->contents_, other->encoded_));
-    break;
-  }
+  };
+  keep_if_needed(source);
+  for (const auto& other : std::views::values(source.other_maps_)) keep_if_needed(*other);
   return merged;
+}
+
+std::shared_ptr<const PoolMap> PoolMap::add_other_map(const PoolMap& other) const {
+  const RevocationSet& revocations = other.contents_.revocations;
+  auto map = std::make_shared<PoolMap>(*this);
+  map->merged_revocations_.emplace(get_revocations()).merge(revocations);
+  std::erase_if(map->other_maps_, [&](const auto& entry) {
+    return revocations.includes(entry.second->contents_.revocations);
+  });
+  map->other_maps_[other.get_fingerprint()] =
+      std::make_shared<PoolMap>(PoolMap(other.contents_, other.encoded_));
+  return map;
+}
+
+const PoolMap* PoolMap::find_other_map(std::uint64_t selector) const {
+  const auto entry = other_maps_.upper_bound(selector);
+  return entry == other_maps_.end() ? nullptr : entry->second.get();
+}
+
+bool PoolMap::has_signed_revocations(const RevocationSet& revocations) const {
+  RevocationSet signed_revocations = contents_.revocations;
+  for (const auto& other : std::views::values(other_maps_)) {
+    signed_revocations.merge(other->contents_.revocations);
+  }
+  return signed_revocations.includes(revocations);
 }
 
 std::shared_ptr<const PoolMap> PoolMap::with_lost_revocations(bool is_lost) const {
   auto map = std::make_shared<PoolMap>(*this);
   map->has_lost_revocations_ = is_lost;
   return map;
-}
-
-bool PoolMap::is_revoked(std::uint32_t serial) const {
-  return std::ranges::binary_search(get_revoked_serials(), serial);
 }
 
 HomeServers PoolMap::get_home_servers(DeviceId device) const {

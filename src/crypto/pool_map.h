@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "crypto/certificate.h"
+#include "crypto/revocation_set.h"
 #include "roamlink/address.h"
 
 namespace roamlink {
@@ -20,10 +22,11 @@ namespace roamlink {
 inline constexpr std::size_t kHomeServerCount = 3;
 inline constexpr std::size_t kMaxServerCount = 1024;
 inline constexpr std::size_t kMaxServerAddressCount = 8;
+/// Also the limit for revoked names.
 inline constexpr std::size_t kMaxRevokedSerialCount = 100'000;
 inline constexpr std::size_t kMaxPoolMapExtensionSize = 32'768;
 /// An upper bound for an encoded pool map that is within the limits above.
-inline constexpr std::size_t kMaxPoolMapSize = 1 << 20;
+inline constexpr std::size_t kMaxPoolMapSize = 5 << 19;
 
 /// The offset of each service from a server's base port.
 enum class ServerPort : std::uint8_t { kRegistry, kRelay, kReplication, kMetrics };
@@ -63,8 +66,11 @@ struct ServerInfo {
 struct PoolMapContents {
   std::uint64_t epoch = 1;  ///< Increases with every change, including a revocation.
   ServerId next_server_id{};
-  std::vector<ServerInfo> servers;             ///< In ascending order of id.
-  std::vector<std::uint32_t> revoked_serials;  ///< In ascending order.
+  std::vector<ServerInfo> servers;  ///< In ascending order of id.
+  RevocationSet revocations;
+  /// The first epoch after the last loss of all servers, or 0. The servers of a higher generation
+  /// replace those of a lower one, although neither list continues the other.
+  std::uint64_t generation = 0;
   /// The placement history, and the fields that a later release appended. They are kept when the
   /// map is signed again.
   Bytes extension_fields;
@@ -76,8 +82,12 @@ struct PoolMapContents {
 using HomeServers = absl::InlinedVector<ServerId, kHomeServerCount>;
 
 /// The servers and revocations of a fleet, signed by its authority. Immutable, so thread-safe.
+/// Copies of a fleet directory can sign maps of which none succeeds the others. A holder follows
+/// the servers of one, honors the revocations of all, and keeps the *other maps* to pass them on.
 class PoolMap {
  public:
+  using OtherMaps = std::map<std::uint64_t, std::shared_ptr<const PoolMap>>;  ///< By fingerprint.
+
   /// Validates and signs `contents`.
   [[nodiscard]] static Result<std::shared_ptr<const PoolMap>> sign(const PoolMapContents& contents,
                                                                    const SigningKey& key);
@@ -103,31 +113,38 @@ class PoolMap {
   /// Returns the server whose relay port is at `address`. Takes constant time.
   [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
 
-  /// Returns a copy for which `is_revoked` also holds for `serials`, which are in ascending order.
-  /// Its contents and its encoding are those of this map.
-  [[nodiscard]] std::shared_ptr<const PoolMap> add_revocations(
-      std::span<const std::uint32_t> serials) const;
-  /// Returns `map` with the revocations of `source`, or `map` itself if it has them all.
+  /// Returns `map` with `revocations`, or `map` itself if it has them all. The contents and the
+  /// encoding stay those of `map`.
+  [[nodiscard]] static std::shared_ptr<const PoolMap> merge_revocations(
+      const std::shared_ptr<const PoolMap>& map, const RevocationSet& revocations);
+  /// As above for the revocations of `source`. Each signed map of `source` becomes an other map,
+  /// unless the signed maps of the result have its revocations.
   [[nodiscard]] static std::shared_ptr<const PoolMap> merge_revocations(
       const std::shared_ptr<const PoolMap>& map, const PoolMap& source);
-  /// Returns the last signed map from which `merge_revocations` took any, or null.
-  [[nodiscard]] const PoolMap* get_other_map() const { return other_map_.get(); }
-  /// Returns whether `fingerprint` is that of this map or of its other map.
+  /// Returns a copy with the signed part of `other` as an other map, and without the other maps
+  /// whose revocations `other` has.
+  [[nodiscard]] std::shared_ptr<const PoolMap> add_other_map(const PoolMap& other) const;
+  [[nodiscard]] const OtherMaps& get_other_maps() const { return other_maps_; }
+  /// Returns the other map with the lowest fingerprint above `selector`, or null.
+  [[nodiscard]] const PoolMap* find_other_map(std::uint64_t selector) const;
+  /// Returns whether `fingerprint` is that of this map or of an other map.
   [[nodiscard]] bool has_fingerprint(std::uint64_t fingerprint) const {
-    return fingerprint == get_fingerprint() ||
-           (other_map_ && fingerprint == other_map_->get_fingerprint());
+    return fingerprint == get_fingerprint() || other_maps_.contains(fingerprint);
   }
-  /// Returns the serials for which `is_revoked` holds, in ascending order.
-  [[nodiscard]] const std::vector<std::uint32_t>& get_revoked_serials() const {
-    return merged_serials_.empty() ? contents_.revoked_serials : merged_serials_;
+  /// Returns the revocations of the contents, and all that were merged.
+  [[nodiscard]] const RevocationSet& get_revocations() const {
+    return merged_revocations_ ? *merged_revocations_ : contents_.revocations;
   }
   /// Returns a copy with `has_lost_revocations` set to `is_lost`.
   [[nodiscard]] std::shared_ptr<const PoolMap> with_lost_revocations(bool is_lost) const;
   /// Returns whether the holder had revocations that it cannot read. It then trusts no certificate.
   [[nodiscard]] bool has_lost_revocations() const { return has_lost_revocations_; }
-  [[nodiscard]] bool is_revoked(std::uint32_t serial) const;
+  /// Misses a certificate that only its name revokes, so prefer the overload below.
+  [[nodiscard]] bool is_revoked(std::uint32_t serial) const {
+    return get_revocations().has_serial(serial);
+  }
   [[nodiscard]] bool is_revoked(const Certificate& certificate) const {
-    return is_revoked(certificate.serial);
+    return is_revoked(certificate.serial) || get_revocations().has_name_of(certificate);
   }
 
   /// Selects among the servers that are neither pending nor joining, by rendezvous hashing, in
@@ -148,11 +165,13 @@ class PoolMap {
 
   PoolMap(PoolMapContents contents, Bytes encoded);
   [[nodiscard]] HomeServers select_servers(DeviceId device, ServerState excluded_state) const;
+  /// Returns whether the contents of this map and its other maps together have `revocations`.
+  [[nodiscard]] bool has_signed_revocations(const RevocationSet& revocations) const;
 
   PoolMapContents contents_;
   Bytes encoded_;
-  std::vector<std::uint32_t> merged_serials_;  ///< Empty unless `add_revocations` made this map.
-  std::shared_ptr<const PoolMap> other_map_;
+  std::optional<RevocationSet> merged_revocations_;
+  OtherMaps other_maps_;
   bool has_lost_revocations_ = false;
   std::vector<Placement> placements_;
   absl::flat_hash_map<SocketAddress, ServerId> relays_;

@@ -12,15 +12,17 @@
 namespace roamlink {
 namespace {
 
-constexpr std::uint8_t kPoolMapVersion = 1;
+/// Has neither revoked names nor a generation.
+constexpr std::uint8_t kFirstPoolMapVersion = 1;
+constexpr std::uint8_t kPoolMapVersion = 2;
 /// In the position of a map's version.
 constexpr std::uint8_t kDeltaMarker = 0;
 constexpr std::size_t kMaxHostSize = 253;  // RFC 1035.
 constexpr std::size_t kMaxHeaderSize = 32;
 constexpr std::size_t kMaxEncodedServerSize = 600;
-constexpr std::size_t kMaxEncodedSerialSize = 4;
+constexpr std::size_t kMaxEncodedRevocationSize = sizeof(std::uint32_t) + kEncodedNameRevocationSize;
 static_assert(kMaxHeaderSize + kMaxServerCount * kMaxEncodedServerSize +
-                  kMaxRevokedSerialCount * kMaxEncodedSerialSize + kMaxPoolMapExtensionSize +
+                  kMaxRevokedSerialCount * kMaxEncodedRevocationSize + kMaxPoolMapExtensionSize +
                   sizeof(Signature) <=
               kMaxPoolMapSize);
 
@@ -113,21 +115,32 @@ ServerInfo decode_server(ByteReader& reader) {
   return server;
 }
 
+bool is_known_version(std::uint8_t version) {
+  return version == kFirstPoolMapVersion || version == kPoolMapVersion;
+}
+
 /// Reads what follows the version.
-PoolMapContents decode_fields(ByteReader& reader) {
+PoolMapContents decode_fields(std::uint8_t version, ByteReader& reader) {
   PoolMapContents contents;
   contents.epoch = reader.read<std::uint64_t>();
   contents.next_server_id = reader.read<ServerId>();
   for (auto count = reader.read<std::uint16_t>(); count > 0 && reader.is_valid(); --count) {
     contents.servers.push_back(decode_server(reader));
   }
-  for (auto count = reader.read<std::uint32_t>(); count > 0 && reader.is_valid(); --count) {
-    contents.revoked_serials.push_back(reader.read<std::uint32_t>());
-  }
+  contents.revocations = decode_revocation_set(version == kPoolMapVersion, reader);
+  if (version == kPoolMapVersion) contents.generation = reader.read<std::uint64_t>();
   // No defect in the extension fields may cost this release the revocations.
   const ByteView extension_fields = reader.read_remaining();
   contents.extension_fields.assign(extension_fields.begin(), extension_fields.end());
   return contents;
+}
+
+/// The result is in ascending order, and may have two entries for one name.
+RevocationSet compute_symmetric_difference(const RevocationSet& first, const RevocationSet& second) {
+  RevocationSet difference;
+  std::ranges::set_symmetric_difference(first.serials, second.serials, std::back_inserter(difference.serials));
+  std::ranges::set_symmetric_difference(first.names, second.names, std::back_inserter(difference.names));
+  return difference;
 }
 
 }  // namespace
@@ -138,16 +151,17 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
     return make_invalid_error("a pool has 1 to {} servers, not {}", kMaxServerCount,
                               servers.size());
   }
-  if (contents.revoked_serials.size() > kMaxRevokedSerialCount) {
+  const std::size_t revocation_count =
+      std::max(contents.revocations.serials.size(), contents.revocations.names.size());
+  if (revocation_count > kMaxRevokedSerialCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("a pool map holds at most {} revocations, not {}",
-                                  kMaxRevokedSerialCount, contents.revoked_serials.size()));
+                                  kMaxRevokedSerialCount, revocation_count));
   }
   if (std::ranges::adjacent_find(servers, std::greater_equal(), &ServerInfo::id) != servers.end() ||
       servers.back().id >= contents.next_server_id ||
-      std::ranges::adjacent_find(contents.revoked_serials, std::greater_equal()) !=
-          contents.revoked_serials.end()) {
-    return make_invalid_error("server ids and revoked serials must be strictly ascending");
+      !contents.revocations.is_valid()) {
+    return make_invalid_error("server ids and revocations must be strictly ascending, and revocation times must have 1 to 48 bits");
   }
   if (contents.extension_fields.size() > kMaxPoolMapExtensionSize) {
     return make_invalid_error("the extension fields exceed {} bytes", kMaxPoolMapExtensionSize);
@@ -182,16 +196,18 @@ Result<void> validate_address_families(const ServerInfo& server,
 
 Bytes encode_pool_map_contents(const PoolMapContents& contents) {
   Bytes encoded(kMaxHeaderSize + contents.servers.size() * kMaxEncodedServerSize +
-                contents.revoked_serials.size() * kMaxEncodedSerialSize +
+                get_max_encoded_size(contents.revocations) +
                 contents.extension_fields.size());
   ByteWriter writer(encoded);
-  writer.write(kPoolMapVersion);
+  // A map that is restored from a delta must have the encoding that was signed.
+  const bool is_first_version = contents.revocations.names.empty() && contents.generation == 0;
+  writer.write(is_first_version ? kFirstPoolMapVersion : kPoolMapVersion);
   writer.write(contents.epoch);
   writer.write(contents.next_server_id);
   writer.write(contents.servers.size(), 2);
   for (const ServerInfo& server : contents.servers) encode_server(server, writer);
-  writer.write(contents.revoked_serials.size(), 4);
-  for (const std::uint32_t serial : contents.revoked_serials) writer.write(serial);
+  encode_revocation_set(contents.revocations, !is_first_version, writer);
+  if (!is_first_version) writer.write(contents.generation);
   writer.write_bytes(contents.extension_fields);
   encoded.resize(writer.get_size());
   return encoded;
@@ -199,13 +215,14 @@ Bytes encode_pool_map_contents(const PoolMapContents& contents) {
 
 Result<PoolMapContents> decode_pool_map_contents(ByteView encoded) {
   ByteReader reader(encoded);
-  if (const auto version = reader.read<std::uint8_t>(); version != kPoolMapVersion) {
+  const auto version = reader.read<std::uint8_t>();
+  if (!is_known_version(version)) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       fmt::format("the pool map has format version {}, but this release reads "
-                                  "version {}; upgrade Roamlink",
+                                  "versions up to {}; upgrade Roamlink",
                                   version, kPoolMapVersion));
   }
-  PoolMapContents contents = decode_fields(reader);
+  PoolMapContents contents = decode_fields(version, reader);
   if (!reader.is_valid()) return make_error(ErrorCode::kCorruptData, "malformed pool map");
   if (const auto result = validate_pool_map_contents(contents); !result) {
     return make_error(ErrorCode::kCorruptData, "invalid pool map: " + result.error().message);
@@ -214,12 +231,11 @@ Result<PoolMapContents> decode_pool_map_contents(ByteView encoded) {
 }
 
 Bytes encode_pool_map_delta(const PoolMapContents& base, const PoolMapContents& contents) {
-  PoolMapContents changes{.epoch = contents.epoch, .next_server_id = contents.next_server_id};
+  PoolMapContents changes{.epoch = contents.epoch, .next_server_id = contents.next_server_id,
+ .revocations = compute_symmetric_difference(base.revocations, contents.revocations), .generation = contents.generation};
   std::ranges::copy_if(
       contents.servers, std::back_inserter(changes.servers),
       [&](const ServerInfo& server) { return std::ranges::count(base.servers, server) == 0; });
-  std::ranges::set_symmetric_difference(base.revoked_serials, contents.revoked_serials,
-                                        std::back_inserter(changes.revoked_serials));
   const bool has_same_extensions = contents.extension_fields == base.extension_fields;
   if (!has_same_extensions) changes.extension_fields = contents.extension_fields;
   std::vector<ServerInfo> removed_servers;
@@ -246,18 +262,18 @@ std::optional<PoolMapContents> apply_pool_map_delta(const PoolMapContents& base,
   for (auto count = reader.read<std::uint16_t>(); count > 0 && reader.is_valid(); --count) {
     servers.erase(reader.read<ServerId>());
   }
-  if (reader.read<std::uint8_t>() != kPoolMapVersion) return std::nullopt;
-  PoolMapContents changes = decode_fields(reader);
-  if (!reader.is_valid() || !std::ranges::is_sorted(changes.revoked_serials)) return std::nullopt;
+  const auto version = reader.read<std::uint8_t>();
+  if (!is_known_version(version)) return std::nullopt;
+  PoolMapContents changes = decode_fields(version, reader);
+  if (!reader.is_valid() || !std::ranges::is_sorted(changes.revocations.serials) || !std::ranges::is_sorted(changes.revocations.names)) return std::nullopt;
 
   PoolMapContents contents{
       .epoch = changes.epoch,
       .next_server_id = changes.next_server_id,
+ .revocations = compute_symmetric_difference(base.revocations, changes.revocations), .generation = changes.generation,
       .extension_fields = has_same_extensions ? base.extension_fields : changes.extension_fields};
   for (const ServerInfo& server : changes.servers) servers[server.id] = server;
   for (auto& [id, server] : servers) contents.servers.push_back(std::move(server));
-  std::ranges::set_symmetric_difference(base.revoked_serials, changes.revoked_serials,
-                                        std::back_inserter(contents.revoked_serials));
   if (!validate_pool_map_contents(contents)) return std::nullopt;
   return contents;
 }

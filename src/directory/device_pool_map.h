@@ -11,8 +11,8 @@
 
 namespace roamlink {
 
-/// The cache key of all serials that the device knows to be revoked. It must be as durable as
-/// `kPoolMapCacheKey`.
+/// The cache key of a second copy of the revocations, for when the value of `kPoolMapCacheKey` is
+/// damaged. That value alone has the device's map, its other maps and all of its revocations.
 inline constexpr std::string_view kRevocationsCacheKey = "revocations";
 /// The cache key of a map that release 0.1.0 stored beside that of `kPoolMapCacheKey`.
 inline constexpr std::string_view kLegacyPoolMapCacheKey = "legacy-pool-map";
@@ -29,7 +29,8 @@ inline constexpr std::string_view kLegacyPoolMapCacheKey = "legacy-pool-map";
                                                                      StateCache& cache);
 
 /// Returns the device's map after it has received `offered`, and stores it. The result is `current`
-/// if nothing changed. A server's map replaces any that does not succeed it.
+/// if nothing changed. A server's map replaces any that does not succeed it, and a neighbor's one
+/// that it succeeds or that is of a lower generation.
 [[nodiscard]] std::shared_ptr<const PoolMap> merge_device_pool_map(
     const std::shared_ptr<const PoolMap>& current, const std::shared_ptr<const PoolMap>& offered,
     bool is_from_server, const DeviceIdentity& identity, StateCache& cache);

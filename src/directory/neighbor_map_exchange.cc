@@ -23,25 +23,21 @@ NeighborMapExchange::NeighborMapExchange(DirectoryContext& context)
 
 void NeighborMapExchange::handle_neighbor_epoch(const Route& route, std::uint64_t epoch,
                                                 TimePoint now) {
-  if (epoch > context_.get_pool_map().get_epoch()) add_source({route, epoch}, now);
+  if (epoch > context_.get_pool_map().get_epoch() && !was_downloaded(route, epoch)) add_source({route, epoch}, now);
 }
 
-void NeighborMapExchange::handle_unknown_map(const Route& route, const Beacon& beacon,
-                                             std::uint64_t fingerprint, TimePoint now) {
-  add_source(
-      {.route = route,
-       .fingerprint = fingerprint,
-       .base_fingerprint = fingerprint == beacon.map_fingerprint ? 0 : beacon.map_fingerprint},
-      now);
+void NeighborMapExchange::handle_unknown_maps(const Route& route,
+                                              std::vector<std::uint64_t> fingerprints, TimePoint now) {
+  std::erase_if(fingerprints, [&](std::uint64_t each) { return was_downloaded(route, each); });
+  if (!fingerprints.empty()) add_source({.route = route, .fingerprints = std::move(fingerprints)}, now);
+}
+
+bool NeighborMapExchange::was_downloaded(const Route& route, std::uint64_t epoch_or_fingerprint) const {
+  return std::ranges::count(completed_downloads_, std::pair(route, epoch_or_fingerprint)) > 0;
 }
 
 void NeighborMapExchange::add_source(Source source, TimePoint now) {
-  const std::pair download(source.route,
-                           source.fingerprint != 0 ? source.fingerprint : source.epoch);
-  if (std::ranges::find(sources_, source.route, &Source::route) != sources_.end() ||
-      std::ranges::count(completed_downloads_, download) > 0) {
-    return;
-  }
+  if (std::ranges::find(sources_, source.route, &Source::route) != sources_.end()) return;
   if (sources_.size() == kMaxSourceCount) remove_slowest_source();
   if (sources_.size() == kMaxSourceCount) return;
   sources_.push_back(std::move(source));
@@ -68,7 +64,7 @@ void NeighborMapExchange::send_request(TimePoint now) {
   ++source.unanswered_count;
   retry_time_ = now + kRetryInterval;
   PoolMapRange range = source.download.start_request(now);
-  range.base_fingerprint = source.base_fingerprint;
+  if (!source.fingerprints.empty()) range.base_fingerprint = source.fingerprints.front();
   context_.send_local_message(source.route, PoolMapRequest{range});
 }
 
@@ -79,18 +75,17 @@ void NeighborMapExchange::handle_request(const Route& route, const PoolMapReques
     return;
   }
   const PoolMap& own_map = context_.get_pool_map();
-  const bool selects_other_map = own_map.get_other_map() != nullptr &&
-                                 request.range.base_fingerprint == own_map.get_fingerprint();
-  const PoolMap& pool_map = selects_other_map ? *own_map.get_other_map() : own_map;
+  const auto other = own_map.get_other_maps().find(request.range.base_fingerprint);
+  const PoolMap& pool_map = other != own_map.get_other_maps().end() ? *other->second : own_map;
   context_.send_local_message(
-      route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.range)});
+      route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.range), pool_map.get_fingerprint()});
 }
 
 std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
                                                           const PoolMapResponse& response,
                                                           TimePoint now) {
   const auto source = std::ranges::find(sources_, route, &Source::route);
-  if (source == sources_.end() || !source->download.add_chunk(response.epoch, response.chunk)) {
+  if (source == sources_.end() || (!source->fingerprints.empty() && source->fingerprints.front() != response.fingerprint) || !source->download.add_chunk(response.epoch, response.chunk)) {
     return std::nullopt;
   }
   source->unanswered_count = 0;
@@ -99,11 +94,11 @@ std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
   if (encoded) {
     // The next `advance` ends the turn, after the caller has had its chance to adopt the map.
     source->epoch = 0;
-    const std::uint64_t fingerprint = std::exchange(source->fingerprint, 0);
+    const bool has_fingerprint = std::erase(source->fingerprints, response.fingerprint) > 0;
     if (completed_downloads_.size() == kMaxCompletedDownloadCount) {
       completed_downloads_.erase(completed_downloads_.begin());
     }
-    completed_downloads_.emplace_back(route, fingerprint != 0 ? fingerprint : response.epoch);
+    completed_downloads_.emplace_back(route, has_fingerprint ? response.fingerprint : response.epoch);
     if (has_turn) turn_end_ = now;
   } else if (has_turn) {
     send_request(now);
@@ -116,8 +111,7 @@ void NeighborMapExchange::advance(TimePoint now) {
   const auto is_finished = [&](const Source& source) {
     const PoolMap& map = context_.get_pool_map();
     return source.unanswered_count >= kMaxAttemptCount ||
-           (source.fingerprint != 0 ? map.has_fingerprint(source.fingerprint)
-                                    : source.epoch <= map.get_epoch());
+           (source.epoch <= map.get_epoch() && std::ranges::all_of(source.fingerprints, [&](std::uint64_t each) { return map.has_fingerprint(each); }));
   };
   if (now < turn_end_ && !is_finished(sources_.front())) return send_request(now);
   std::ranges::rotate(sources_, sources_.begin() + 1);

@@ -9,7 +9,7 @@
 
 namespace roamlink {
 
-/// Copies the signed pool map between neighbors, so that revocations reach devices that have no
+/// Copies the signed pool maps between neighbors, so that revocations reach devices that have no
 /// route to the pool. Nothing proves that a neighbor will deliver the map that it announces, so the
 /// sources take turns, each with a download of its own.
 class NeighborMapExchange {
@@ -19,9 +19,8 @@ class NeighborMapExchange {
 
   /// Makes the neighbor at `route` a source if it has a newer map.
   void handle_neighbor_epoch(const Route& route, std::uint64_t epoch, TimePoint now);
-  /// Makes it a source of the map with `fingerprint`, one of the two that `beacon` names.
-  void handle_unknown_map(const Route& route, const Beacon& beacon, std::uint64_t fingerprint,
-                          TimePoint now);
+  /// Makes it a source of the maps with `fingerprints`, which it has announced.
+  void handle_unknown_maps(const Route& route, std::vector<std::uint64_t> fingerprints, TimePoint now);
   void handle_request(const Route& route, const PoolMapRequest& request, TimePoint now);
   /// Returns the encoded map, unverified, when it is complete.
   [[nodiscard]] std::optional<Bytes> handle_response(const Route& route,
@@ -37,13 +36,14 @@ class NeighborMapExchange {
   struct Source {
     Route route;
     std::uint64_t epoch = 0;
-    std::uint64_t fingerprint = 0;       ///< Replaces `epoch` for a map that need not be newer.
-    std::uint64_t base_fingerprint = 0;  ///< Selects the neighbor's other map.
+    /// Replaces `epoch` for maps that need not be newer. The download is that of the first.
+    std::vector<std::uint64_t> fingerprints;
     PoolMapDownload download;
     unsigned turn_count = 0;
     unsigned unanswered_count = 0;
   };
 
+  [[nodiscard]] bool was_downloaded(const Route& route, std::uint64_t epoch_or_fingerprint) const;
   void add_source(Source source, TimePoint now);
   /// Removes the source that has delivered least per turn, if any has had one.
   void remove_slowest_source();

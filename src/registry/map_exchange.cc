@@ -15,7 +15,7 @@ constexpr double kNoticeBurstCount = 64;
 
 replication::MapReply build_map_reply(const PoolView& pool, const PoolMapRange& range) {
   if (!is_map_selector(range.base_fingerprint)) return {pool.get_map_chunk(range)};
-  const PoolMap* map = pool.find_other_map(range.base_fingerprint);
+  const PoolMap* map = pool.get_map()->find_other_map(range.base_fingerprint);
   if (map == nullptr) return {.other_map_fingerprint = 0};
   return {get_pool_map_chunk(*map, range), map->get_fingerprint()};
 }
@@ -105,7 +105,7 @@ void MapExchange::advance(TimePoint now) {
     if (server.state != ServerState::kLost && server.id != pool_.get_own_id()) {
       replication::EpochNotice notice = make_epoch_notice();
       transport_.send_message(server.id, notice);
-      for (const auto& [fingerprint, map] : pool_.get_other_maps()) {
+      for (const auto& [fingerprint, map] : pool_.get_map()->get_other_maps()) {
         notice.other_map_fingerprint = fingerprint;
         transport_.send_message(server.id, notice);
       }

@@ -10,6 +10,13 @@
 namespace roamlink {
 namespace {
 
+/// For an operator's clock that is behind the epoch.
+constexpr std::uint64_t kMinRebuildEpochIncrement = 10'000;
+
+bool has_records(const ServerInfo& server) {
+  return server.state == ServerState::kActive || server.state == ServerState::kLeaving;
+}
+
 bool is_departing(const ServerInfo& server) {
   return server.state == ServerState::kLeaving || server.state == ServerState::kLost;
 }
@@ -129,6 +136,15 @@ Result<void> mark_servers_removed(std::span<const std::string> names, ServerStat
   }
   replace_servers(contents, std::move(servers));
   return {};
+}
+
+void start_generation_if_rebuilt(const PoolMapContents& previous, std::uint64_t unix_time_ms,
+                                 PoolMapContents& contents) {
+  if (std::ranges::none_of(previous.servers, has_records) || std::ranges::any_of(contents.servers, has_records)) {
+    return;
+  }
+  contents.epoch = std::max(contents.epoch + kMinRebuildEpochIncrement, unix_time_ms);
+  contents.generation = contents.epoch + 1;
 }
 
 PoolMapContents complete_membership_change(PoolMapContents contents) {

@@ -17,13 +17,6 @@ bool has_majority(const HomeServers& homes, const ServerSet& voters) {
   return 2 * vote_count > std::ssize(homes);
 }
 
-/// Removes the serials that the signed contents of `map` revoke.
-void remove_signed_serials(std::vector<std::uint32_t>& serials, const PoolMap& map) {
-  std::erase_if(serials, [&](std::uint32_t serial) {
-    return std::ranges::binary_search(map.get_contents().revoked_serials, serial);
-  });
-}
-
 }  // namespace
 
 void insert_server(ServerSet& servers, ServerId server) {
@@ -47,16 +40,11 @@ bool Placement::is_quorum(const ServerSet& voters) const {
 PoolView::PoolView(std::shared_ptr<const ServerIdentity> identity)
     : identity_(std::move(identity)) {
   set_map(identity_->pool_map);
-  if (const PoolMap* other = identity_->pool_map->get_other_map()) add_other_map(*other);
 }
 
 void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
-  if (map_ && !std::ranges::includes(map->get_revoked_serials(), map_->get_revoked_serials())) {
-    map = map->add_revocations(map_->get_revoked_serials());
-  }
-  map_ = std::move(map);
+  map_ = map_ ? PoolMap::merge_revocations(map, *map_) : std::move(map);
   source_.set_map(map_);
-  remove_redundant_maps(*map_);
   const ServerInfo* own_info = map_->find_server(get_own_id());
   is_member_ = own_info != nullptr && own_info->state != ServerState::kLost;
   is_membership_changing_ = roamlink::is_membership_changing(map_->get_contents());
@@ -71,49 +59,30 @@ void PoolView::set_map(std::shared_ptr<const PoolMap> map) {
 }
 
 bool PoolView::add_other_map(const PoolMap& map) {
-  std::vector<std::uint32_t> new_serials = map.get_contents().revoked_serials;
-  remove_signed_serials(new_serials, *map_);
-  for (const PoolMap& other : std::views::values(other_maps_)) {
-    remove_signed_serials(new_serials, other);
-  }
-  if (new_serials.empty()) return false;
-  remove_redundant_maps(map);
-  other_maps_.emplace(map.get_fingerprint(), map);
-  map_ = map_->add_revocations(map.get_revoked_serials());
-  return true;
-}
-
-const PoolMap* PoolView::find_other_map(std::uint64_t selector) const {
-  const auto entry = other_maps_.upper_bound(selector);
-  return entry == other_maps_.end() ? nullptr : &entry->second;
+  const std::shared_ptr<const PoolMap> merged = PoolMap::merge_revocations(map_, map);
+  return std::exchange(map_, merged) != merged;
 }
 
 std::uint64_t PoolView::get_other_maps_fingerprint() const {
   std::uint64_t result = 0;
-  for (const std::uint64_t fingerprint : std::views::keys(other_maps_)) result ^= fingerprint;
+  for (const std::uint64_t fingerprint : std::views::keys(map_->get_other_maps())) result ^= fingerprint;
   return result;
 }
 
 PoolMapChunk PoolView::get_device_map_chunk(const PoolMapRange& range) const {
   const std::uint64_t own_fingerprint = map_->get_fingerprint();
   if (is_map_selector(range.base_fingerprint)) {
-    const PoolMap* selected = find_other_map(range.base_fingerprint);
+    const PoolMap* selected = map_->find_other_map(range.base_fingerprint);
     if (own_fingerprint > range.base_fingerprint &&
         (selected == nullptr || own_fingerprint < selected->get_fingerprint())) {
       selected = map_.get();
     }
     return selected != nullptr ? get_pool_map_chunk(*selected, range) : PoolMapChunk{};
   }
-  return !other_maps_.empty() && range.base_fingerprint == own_fingerprint
-             ? get_pool_map_chunk(other_maps_.begin()->second, range)
+  const PoolMap* other = map_->find_other_map(kFirstMapSelector);
+  return other != nullptr && range.base_fingerprint == own_fingerprint
+             ? get_pool_map_chunk(*other, range)
              : source_.get_chunk(range, /*splits_delta=*/true);
-}
-
-void PoolView::remove_redundant_maps(const PoolMap& map) {
-  std::erase_if(other_maps_, [&](const auto& other) {
-    return std::ranges::includes(map.get_contents().revoked_serials,
-                                 other.second.get_contents().revoked_serials);
-  });
 }
 
 bool PoolView::is_peer(ServerId server) const { return std::ranges::binary_search(peers_, server); }

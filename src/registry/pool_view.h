@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -36,15 +35,8 @@ class PoolView {
 
   /// Keeps all known revocations, and drops the other maps that `map` makes redundant.
   void set_map(std::shared_ptr<const PoolMap> map);
-  /// Takes the revocations of a conflicting map. Keeps it, and returns true, if it has a signed
-  /// revocation that the own map and the other maps lack.
+  /// Takes the revocations of a conflicting map. Returns whether that changed the map.
   bool add_other_map(const PoolMap& map);
-  /// Returns the conflicting maps by their fingerprints.
-  [[nodiscard]] const std::map<std::uint64_t, PoolMap>& get_other_maps() const {
-    return other_maps_;
-  }
-  /// Returns the other map with the lowest fingerprint above `selector`, or null.
-  [[nodiscard]] const PoolMap* find_other_map(std::uint64_t selector) const;
   /// Returns the XOR of the fingerprints of the other maps.
   [[nodiscard]] std::uint64_t get_other_maps_fingerprint() const;
   /// Returns the fingerprint that devices see, which covers all maps.
@@ -92,12 +84,8 @@ class PoolView {
   [[nodiscard]] bool may_coordinate(const Placement& placement) const;
 
  private:
-  /// Removes the other maps whose revocations are all in the signed contents of `map`.
-  void remove_redundant_maps(const PoolMap& map);
-
   std::shared_ptr<const ServerIdentity> identity_;
   std::shared_ptr<const PoolMap> map_;
-  std::map<std::uint64_t, PoolMap> other_maps_;
   PoolMapSource source_;
   std::vector<ServerId> peers_;
   std::vector<std::uint64_t> equivalent_epochs_;  ///< In ascending order.

@@ -8,7 +8,6 @@
 namespace roamlink {
 namespace {
 
-constexpr std::size_t kMaxListedServerCount = 96;
 constexpr std::size_t kMaxListedVersionCount = 8;
 constexpr std::size_t kMaxErrorSize = 400;
 

@@ -11,6 +11,9 @@
 
 namespace roamlink {
 
+/// The limit for each list of servers in an encoded status.
+inline constexpr std::size_t kMaxListedServerCount = 96;
+
 /// Totals since the server's start.
 struct RegistryCounters {
   std::uint64_t handshake_count = 0;

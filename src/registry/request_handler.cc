@@ -14,6 +14,13 @@ constexpr std::size_t kMaxOperationCount = 32'768;
 /// Keeps a stolen device from using up the versions of its name before it is revoked.
 constexpr std::uint64_t kMaxVersionIncrement = 1'000'000 * kVersionsPerGeneration;
 
+/// A device that got its pool keys before its name was revoked must not register.
+bool has_revoked_certificate(const RegistryRequest& request, const PoolMap& map) {
+  if (request.certificate.empty()) return false;
+  const std::optional<Certificate> certificate = decode_certificate(request.certificate);
+  return certificate && map.is_revoked(*certificate);
+}
+
 }  // namespace
 
 RequestHandler::RequestHandler(ReplicaContext& context, Coordinator& coordinator,
@@ -99,7 +106,7 @@ void RequestHandler::dispatch_request(const Requester& requester,
   const PoolMap& map = *context_.pool.get_map();
   const DeviceId device =
       request.kind == RegistryRequestKind::kLookup ? request.peer : header.device;
-  if (map.is_revoked(header.serial)) {
+  if (map.is_revoked(header.serial) || has_revoked_certificate(request, map)) {
     ++context_.counters.dropped_datagrams.unauthenticated_count;
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kRevoked});
   } else if (!request.versions.overlaps(kSupportedVersions)) {

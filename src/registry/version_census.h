@@ -34,7 +34,7 @@ class VersionCensus {
   }
 
   void remove_revoked_devices(const PoolMap& pool_map) {
-    for (const std::uint32_t serial : pool_map.get_contents().revoked_serials) {
+    for (const std::uint32_t serial : pool_map.get_contents().revocations.serials) {
       if (const auto node = max_versions_.extract(serial)) decrement_count(node.mapped());
     }
   }

@@ -60,9 +60,7 @@ void WriteLog::load_batch(ByteView batch, TimePoint now) {
     is_loading_other_fleet_ = !map && map.error().code == ErrorCode::kCorruptData;
     if (map && (*map)->get_fingerprint() != pool_.get_map()->get_fingerprint() &&
         !pool_.get_map()->is_successor_of(**map)) {
-      const std::shared_ptr<const PoolMap> previous_map = pool_.get_map();
       pool_.set_map(*std::move(map));
-      pool_.add_other_map(*previous_map);
       table_.update_placements();
     }
   }
@@ -121,7 +119,7 @@ TimePoint WriteLog::get_next_timeout() const {
 }
 
 bool WriteLog::has_unwritten_other_maps(const Progress& progress) const {
-  return !pool_.get_other_maps().empty() &&
+  return !pool_.get_map()->get_other_maps().empty() &&
          progress.other_maps_fingerprint != pool_.get_other_maps_fingerprint();
 }
 
@@ -134,8 +132,8 @@ StorageCommit WriteLog::build_commit(Progress& progress) const {
   StorageCommit commit{.index = progress.next_index++};
   if (has_unwritten_other_maps(progress)) {
     commit.batch.push_back(kOtherMapsFormatVersion);
-    for (const auto& [fingerprint, map] : pool_.get_other_maps()) {
-      append_map(commit.batch, map.get_encoded());
+    for (const auto& [fingerprint, map] : pool_.get_map()->get_other_maps()) {
+      append_map(commit.batch, map->get_encoded());
     }
     progress.other_maps_fingerprint = pool_.get_other_maps_fingerprint();
     progress.stored_size += commit.batch.size();

@@ -33,8 +33,8 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   if (beacon.map_fingerprint != 0) {
     write_integer_field(writer, kMapFingerprintFieldType, beacon.map_fingerprint);
   }
-  if (beacon.other_map_fingerprint != 0) {
-    write_integer_field(writer, kOtherMapFingerprintFieldType, beacon.other_map_fingerprint);
+  for (const std::uint64_t fingerprint : beacon.other_map_fingerprints) {
+    write_integer_field(writer, kOtherMapFingerprintFieldType, fingerprint);
   }
 }
 
@@ -56,7 +56,9 @@ Beacon decode_beacon(ByteReader& reader, std::uint8_t wire_version) {
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     const auto fingerprint = ByteReader(value).read<std::uint64_t>();
     if (type == kMapFingerprintFieldType) beacon.map_fingerprint = fingerprint;
-    if (type == kOtherMapFingerprintFieldType) beacon.other_map_fingerprint = fingerprint;
+    if (type == kOtherMapFingerprintFieldType && beacon.other_map_fingerprints.size() < kMaxAnnouncedMapCount) {
+beacon.other_map_fingerprints.push_back(fingerprint);
+}
   });
   return beacon;
 }
@@ -82,6 +84,7 @@ void encode_local_message(const LocalMessage& message, ByteWriter& writer) {
                         [&](const PoolMapResponse& response) {
                           writer.write_varint(response.epoch);
                           encode_pool_map_chunk(response.chunk, writer);
+writer.write(response.fingerprint);
                         }},
              message);
 }
@@ -99,7 +102,7 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   } else if (type == kPoolMapRequest) {
     message = PoolMapRequest{decode_pool_map_range(reader)};
   } else if (type == kPoolMapResponse) {
-    message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader)};
+    message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader), reader.read<std::uint64_t>()};
   }
   skip_extension_fields(reader);
   if (!reader.is_complete()) message.reset();

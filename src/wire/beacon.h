@@ -18,6 +18,7 @@ namespace roamlink {
 
 inline constexpr std::size_t kBeaconTagSize = 16;
 inline constexpr std::size_t kMaxUplinkOfferCount = 3;
+inline constexpr std::size_t kMaxAnnouncedMapCount = 8;
 
 /// A link over which a gateway reaches the pool.
 struct UplinkOffer {
@@ -46,8 +47,9 @@ struct Beacon {
   std::uint64_t pool_map_epoch = 0;
   ByteView certificate;     ///< The sender's.
   std::uint32_t nonce = 0;  ///< Differs between any two beacons, so that replays are recognized.
-  std::uint64_t map_fingerprint = 0;        ///< 0 in epoch 1.
-  std::uint64_t other_map_fingerprint = 0;  ///< Of a second map with further revocations, or 0.
+  std::uint64_t map_fingerprint = 0;  ///< 0 in epoch 1.
+  /// Of the sender's other maps; at most `kMaxAnnouncedMapCount`.
+  std::vector<std::uint64_t> other_map_fingerprints;
   /// At most `kWireVersion`. An earlier version has no field after `certificate`.
   std::uint8_t wire_version = kWireVersion;
 };
@@ -59,6 +61,7 @@ struct PoolMapRequest {
 struct PoolMapResponse {
   std::uint64_t epoch = 0;
   PoolMapChunk chunk;
+  std::uint64_t fingerprint = 0;  ///< Of the map that `chunk` is from.
 };
 
 using LocalMessage = std::variant<Beacon, PoolMapRequest, PoolMapResponse>;

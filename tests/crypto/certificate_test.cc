@@ -75,10 +75,12 @@ TEST_F(CertificateTest, SkipsUnknownAttributesAndRejectsMalformedOnes) {
 TEST_F(CertificateTest, HoldsReplacedSerialsBesideEmergencyPermission) {
   alice.allows_emergency = true;
   alice.replaced_serials.assign(kMaxReplacedSerialCount, 0x0102'0304);
+  alice.last_revocation_time_ms = 0x0102'0304'0506;
   EXPECT_EQ(decode_certificate(encode_certificate(alice)), alice);
 
   alice.replaced_serials.clear();
-  for (const Bytes& attributes : {Bytes{2, 0}, Bytes{2, 3, 0, 0, 1}}) {
+  alice.last_revocation_time_ms = 0;
+  for (const Bytes& attributes : {Bytes{2, 0}, Bytes{2, 3, 0, 0, 1}, Bytes{3, 1, 1}, Bytes{3, 6, 0, 0, 0, 0, 0, 0}}) {
     alice.unknown_attributes = attributes;
     EXPECT_FALSE(decode_certificate(encode_certificate(alice)));
   }

@@ -97,6 +97,44 @@ TEST_F(FleetDirectoryTest, ReplacementNamesItsPredecessors) {
   EXPECT_EQ(load_device("alice").certificate.replaced_serials, serials);
 }
 
+TEST_F(FleetDirectoryTest, UnknownRevokedNameReturnsOnlyByReplacement) {
+  EXPECT_THAT(FleetDirectory::open(path)->revoke_devices({{"bob"}}), IsError(ErrorCode::kNotFound, "--unknown"));
+  EXPECT_THAT(FleetDirectory::open(path)->revoke_devices({{"../bob"}}, /*allows_unknown_names=*/true),
+              IsError(ErrorCode::kInvalidArgument, "invalid device name"));
+  ASSERT_THAT(FleetDirectory::open(path)->revoke_devices({{"bob"}}, /*allows_unknown_names=*/true), IsOk());
+  EXPECT_THAT(enroll({{"bob"}}), IsError(ErrorCode::kAlreadyExists, "'bob'"));
+  EXPECT_THAT(enroll({{"bob"}}, ExistingNamePolicy::kSkip).value(), testing::IsEmpty());
+  ASSERT_THAT(enroll({{"bob"}}, ExistingNamePolicy::kReplace), IsOk());
+  EXPECT_FALSE(load_server("server0").pool_map->is_revoked(load_device("bob").certificate));
+}
+
+TEST_F(FleetDirectoryTest, RevocationCoversReplacementThatWasSignedWithClockAhead) {
+  FleetAuthority other_copy = load_fleet_authority(path).value();
+  constexpr std::uint64_t kYear2200Ms = 7'258'118'400'000;
+  ASSERT_THAT(other_copy.add_revocations({.names = {{compute_device_id("alice"), kYear2200Ms}}}), IsOk());
+  const Certificate replacement = other_copy.issue_device("alice", random).certificate;
+  FleetDirectory fleet = FleetDirectory::open(path).value();
+  ASSERT_THAT(fleet.import_certificates({&replacement, 1}), IsOk());
+  ASSERT_THAT(fleet.revoke_devices({{"alice"}}), IsOk());
+  EXPECT_TRUE(fleet.get_authority().get_pool_map()->get_revocations().has_name_of(replacement));
+}
+
+TEST_F(FleetDirectoryTest, ReportsDevicesWithOneSerialUntilBothAreReplaced) {
+  FleetAuthority other_copy = load_fleet_authority(path).value();
+  other_copy.set_next_serial(load_device("alice").certificate.serial);
+  const Certificate bob = other_copy.issue_device("bob", random).certificate;
+  ASSERT_THAT(FleetDirectory::open(path)->import_certificates({&bob, 1}), IsOk());
+  const auto check_serials = [&](const std::vector<std::string>& revoked_names) {
+    return FleetDirectory::open(path)->check_serials_are_distinct(revoked_names);
+  };
+  EXPECT_THAT(check_serials({}), IsError(ErrorCode::kAlreadyExists, "of alice, bob to"));
+  EXPECT_THAT(check_serials({"carol"}), IsOk());
+  ASSERT_THAT(enroll({{"alice"}}, ExistingNamePolicy::kReplace), IsOk());
+  EXPECT_THAT(check_serials({"alice"}), IsError(ErrorCode::kAlreadyExists, "of bob to"));
+  ASSERT_THAT(enroll({{"bob"}}, ExistingNamePolicy::kReplace), IsOk());
+  EXPECT_THAT(check_serials({}), IsOk());
+}
+
 TEST_F(FleetDirectoryTest, RejectsKeyOfAnotherDevice) {
   EXPECT_THAT(enroll({{"bob", load_device("alice").certificate.public_key}}),
               IsError(ErrorCode::kAlreadyExists, "'alice'"));

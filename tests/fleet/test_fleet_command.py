@@ -225,10 +225,10 @@ def test_revoked_name_returns_only_by_replacement(run_fleet):
     run_fleet("enroll", "alice", "bob")
     old_certificates = list_certificates(run_fleet)
     run_fleet("revoke", "bob", "carol", expected_status=1)
-    for _ in range(2):
-        assert (
-            json.loads(run_fleet("revoke", "alice", "--no-publish", "--json").stdout)["epoch"] == 2
-        )
+    # A repeated revocation also covers a replacement that another copy has issued meanwhile.
+    for epoch in (2, 3):
+        result = run_fleet("revoke", "alice", "--no-publish", "--json")
+        assert json.loads(result.stdout)["epoch"] == epoch
     run_fleet("enroll", "--skip-enrolled", "alice")
     assert list_certificates(run_fleet)["alice"]["revoked"]
 

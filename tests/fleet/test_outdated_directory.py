@@ -33,6 +33,11 @@ def expect_revoked(device):
     assert "certificate was revoked" in errors
 
 
+def expect_serial_revoked(directory, serial):
+    """Relays, and requests that carry no certificate, are refused only by the serial."""
+    assert serial.to_bytes(4, "big") in (directory / "pool-map").read_bytes()
+
+
 @pytest.mark.parametrize(
     "arguments",
     [
@@ -146,17 +151,14 @@ def test_offline_revocation_does_not_miss_a_replacement_phone(
 ):
     run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
     bob.start_up().terminate()
+    replacement_serial = list_devices(run_operator, loopback_pool.fleet_directory)["bob"]["serial"]
 
     if syncs_first:
         run_operator(backup, "pool", "sync")
     run_operator(backup, "fleet", *command, "--no-publish", "bob")
-    if not syncs_first:
-        result = run_operator(backup, "pool", "sync", expected_status=1)
-        assert "'roamlink fleet revoke' for each" in result.stderr
-        assert "bob" in result.stderr
-        run_operator(backup, "fleet", *command, "bob")
-    run_operator(backup, "pool", "publish")
+    run_operator(backup, "pool", "publish" if syncs_first else "sync")
     expect_revoked(bob)
+    expect_serial_revoked(backup, replacement_serial)
 
 
 def test_one_stale_server_does_not_verify_a_revocation(
@@ -176,11 +178,80 @@ def test_one_stale_server_does_not_verify_a_revocation(
         server.terminate()
     start_server(2)
     shutil.copy(loopback_pool.fleet_directory / "pool-map", backup)
-    run_operator(backup, "fleet", "revoke", "bob")
+    errors = run_operator(backup, "fleet", "revoke", "bob", expected_status=1).stderr
+    assert "no majority of its home servers" in errors
 
     for index in (0, 1):
         start_server(index)
-    assert "another phone of bob" in run_operator(backup, "pool", "sync", expected_status=1).stderr
+    run_operator(backup, "pool", "publish")
+    expect_revoked(bob)
+    replacement = list_devices(run_operator, loopback_pool.fleet_directory)["bob"]
+    assert list_devices(run_operator, backup)["bob"] == replacement | {"revoked": True}
+    expect_serial_revoked(backup, replacement["serial"])
+
+
+@pytest.mark.parametrize("command", [["revoke"], ["enroll", "--replace"]], ids=" ".join)
+def test_revocation_that_only_one_server_has_stored_fails_and_takes_effect(
+    loopback_pool, bob, backup, run_operator, command
+):
+    for server in loopback_pool.servers[:2]:
+        server.kill()
+    errors = run_operator(backup, "fleet", *command, "bob", expected_status=1).stderr
+    assert "no majority of its home servers" in errors
+    expect_revoked(bob)
+
+
+@pytest.mark.parametrize("was_revoked", [False, True])
+@pytest.mark.parametrize("command", [["revoke"], ["enroll", "--replace"]], ids=" ".join)
+def test_revocation_covers_an_unpublished_replacement_that_never_registered(
+    loopback_pool, bob, backup, run_operator, command, was_revoked
+):
+    directory = loopback_pool.fleet_directory
+    if was_revoked:
+        run_operator(directory, "fleet", "revoke", "bob")
+        run_operator(backup, "pool", "sync")
+    run_operator(directory, "fleet", "enroll", "--replace", "--no-publish", "bob")
+    run_operator(backup, "fleet", *command, "bob")
+    expect_revoked(bob)
+
+
+def test_revocation_covers_both_phones_of_a_name_that_was_certified_twice(
+    loopback_pool, backup, run_operator
+):
+    carol = loopback_pool.add_device("carol")
+    run_operator(backup, "fleet", "enroll", "carol")
+    run_operator(backup, "fleet", "revoke", "carol")
+    expect_revoked(carol)
+
+
+def test_phone_that_neither_directory_nor_pool_knows_is_revoked(
+    loopback_pool, backup, run_operator
+):
+    carol = loopback_pool.add_device("carol")
+    assert "--unknown" in run_operator(backup, "fleet", "revoke", "carol", expected_status=1).stderr
+    run_operator(backup, "fleet", "revoke", "--unknown", "carol")
+    expect_revoked(carol)
+
+    run_operator(backup, "fleet", "enroll", "--replace", "carol")
+    expect_revoked(carol)
+    carol.state_directory = backup / "devices/carol"
+    assert carol.start_up().get_events("registered")
+
+
+def test_revoked_name_whose_certificate_the_pool_never_got_is_not_enrolled_again(
+    loopback_pool, backup, run_operator
+):
+    directory = loopback_pool.fleet_directory
+    loopback_pool.add_device("carol")
+    key = list_devices(run_operator, directory)["carol"]["public_key"]
+    run_operator(directory, "fleet", "revoke", "--no-publish", "carol")
+    loopback_pool.servers[0].terminate()
+    start_named_server(loopback_pool, directory, "server0")
+    wait_for_stored_map(directory, "server1")
+
+    run_operator(backup, "pool", "sync")
+    arguments = ("fleet", "enroll", "carol", "--public-key", key)
+    assert "already enrolled" in run_operator(backup, *arguments, expected_status=1).stderr
 
 
 def test_revocation_is_published_from_a_read_only_directory(
@@ -425,10 +496,19 @@ def test_first_publication_stores_a_key_that_only_the_replaced_directory_has(
     assert "already belongs" in result.stderr
 
 
-def test_publication_reports_a_replacement_of_a_name_that_never_registered(
-    loopback_pool, backup, run_operator
+def test_offline_revocation_covers_a_replacement_of_a_name_that_never_registered(
+    loopback_pool, bob, backup, run_operator
 ):
     run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
     run_operator(backup, "fleet", "revoke", "--no-publish", "bob")
-    result = run_operator(backup, "pool", "publish", expected_status=1)
-    assert "another phone of bob" in result.stderr
+    assert "outdated" in run_operator(backup, "pool", "publish", expected_status=1).stderr
+    run_operator(backup, "pool", "sync")
+    expect_revoked(bob)
+
+
+def test_sync_reports_a_replacement_that_is_later_than_an_offline_revocation(
+    loopback_pool, backup, run_operator
+):
+    run_operator(backup, "fleet", "revoke", "--no-publish", "bob")
+    run_operator(loopback_pool.fleet_directory, "fleet", "enroll", "--replace", "bob")
+    assert "another phone of bob" in run_operator(backup, "pool", "sync", expected_status=1).stderr

@@ -93,7 +93,7 @@ def test_revocation_stays_unverified_without_a_majority_of_the_new_homes(
     loopback_pool.servers[1].kill()
     removal = ("pool", "remove", "server2", "--timeout=1", f"--fleet-dir={directory}")
     run_roamlink(*removal, expected_status=1)
-    run_current("fleet", "revoke", "carol")
+    run_current("fleet", "revoke", "carol", expected_status=1)
     assert b"carol" in (directory / "unverified-revocations").read_bytes()
 
 
@@ -191,7 +191,6 @@ def test_removal_that_stopped_after_its_final_map_has_stored_the_replacements(
     assert run_restored("fleet", "list").stdout == run_current("fleet", "list").stdout
 
 
-@pytest.mark.xfail(reason="operator8-5", strict=False)
 def test_phone_uses_copied_map_of_a_second_rebuild_from_one_backup(
     loopback_pool, alice, run_current, run_restored, tmp_path
 ):

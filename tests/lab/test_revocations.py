@@ -15,6 +15,15 @@ from tests.known_issues.operator_support import (
 )
 
 
+def wait_for_stored_maps(phone, pool_maps):
+    path = phone.state_directory / "newest-pool-map"
+    wait_until(
+        lambda: path.exists() and all(each in path.read_bytes() for each in pool_maps),
+        f"{phone.name} to store the maps",
+        100,
+    )
+
+
 def test_revocation_survives_damage_of_both_files(lab):
     operator, _ = create_pool(lab)
     operator.check_command("fleet", "enroll", "alice", "bob")
@@ -67,16 +76,40 @@ def test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers(
     operator.restore_backup()
     operator.check_command("fleet", "revoke", "--no-publish", "lost")
     shutil.copy(operator.fleet_directory / "pool-map", alice.state_directory)
+    pool_map = (operator.fleet_directory / "pool-map").read_bytes()
     for source, neighbor in ((alice, bob), (bob, carol)):
         neighbor.start(wait_for="ready")
         source.start(wait_for="ready")
-        path = neighbor.state_directory / "cache" / "other-pool-map"
-        wait_until(path.exists, f"{neighbor.name} to store the map", 100)
+        wait_for_stored_maps(neighbor, [pool_map])
         source.process.terminate()
         neighbor.process.terminate()
     carol.start(wait_for="ready")
     assert can_call(bob, "carol")
     assert not can_call(lost, "carol")
+
+
+def test_phone_passes_on_every_conflicting_map(lab):
+    operator, _ = create_pool(lab)
+    lost_names = [f"lost{index}" for index in range(4)]
+    operator.check_command("fleet", "enroll", "alice", "bob", *lost_names)
+    mesh = lab.add_mesh()
+    alice, bob, *lost_phones = (
+        operator.deploy_phone(name, mesh=mesh) for name in ("alice", "bob", *lost_names)
+    )
+    operator.create_backup()
+    pool_maps = []
+    for name in lost_names:
+        operator.restore_backup()
+        operator.check_command("fleet", "revoke", "--no-publish", name)
+        pool_maps.append((operator.fleet_directory / "pool-map").read_bytes())
+        (alice.state_directory / "pool-map").write_bytes(pool_maps[-1])
+        alice.start(wait_for="ready")
+        alice.process.terminate()
+    bob.start(wait_for="ready")
+    alice.start(wait_for="ready")
+    wait_for_stored_maps(bob, pool_maps)
+    assert can_call(alice, "bob")
+    assert not can_call(lost_phones[0], "bob")
 
 
 @pytest.mark.parametrize("is_in_place", [True, False])
@@ -87,7 +120,7 @@ def test_revocation_after_restore_covers_predecessor_of_registered_phone(
     backup = shutil.copytree(operator.fleet_directory, tmp_path / "backup")
     operator.check_command("fleet", "enroll", "lost")
     lost = operator.deploy_phone("lost")
-    # A certificate names its last 6 predecessors. Only `replaced/` has the seventh.
+    # A certificate names its last 4 predecessors. Only `replaced/` has the others.
     for _ in range(7 if is_in_place else 1):
         operator.check_command("fleet", "enroll", "--replace", "--no-publish", "lost")
     operator.deploy_phone("lost", "replacement").start()

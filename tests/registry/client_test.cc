@@ -257,7 +257,7 @@ TEST_F(ClientTest, RevokedDeviceIsShutOutAndItsReplacementRegisters) {
 TEST_F(ClientTest, DownloadsAndCachesMapOfManyChunks) {
   PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
   for (std::uint32_t serial = 1000; serial < 9000; ++serial) {
-    contents.revoked_serials.push_back(serial);
+    contents.revocations.serials.push_back(serial);
   }
   pool.should_hold = [&](const Packet&) { return pool.random() % 20 == 0; };
   pool.publish_map(contents, third);

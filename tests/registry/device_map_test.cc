@@ -31,6 +31,15 @@ class DeviceMapTest : public ThreeServerTest {
     pool.start_device(reader);
   }
 
+  /// Acts as a `StateCache` that stores durably only what the documentation requires.
+  void restart_with_only_pool_map_key() {
+    const Bytes value = reader.cache.load_value(kPoolMapCacheKey).value();
+    reader.client.reset();
+    reader.cache = {};
+    reader.cache.store_value(kPoolMapCacheKey, value);
+    pool.start_device(reader);
+  }
+
   void expect_revocations(std::initializer_list<std::uint32_t> serials) {
     for (const std::uint32_t serial : serials) {
       EXPECT_TRUE(reader.client->get_pool_map().is_revoked(serial)) << serial;
@@ -75,6 +84,80 @@ TEST_F(DeviceMapTest, RevocationsSurviveDamageOfStoredMap) {
   reader.cache.store_value(kPoolMapCacheKey, Bytes(100));
   pool.start_device(reader);
   expect_revocations({100});
+}
+
+TEST_F(DeviceMapTest, ValueOfPoolMapKeyAloneKeepsEveryRevocationAndMap) {
+  revoke_serials(pool.fleet, {100});
+  offer_map(pool.fleet);
+  for (const std::uint32_t serial : {201, 202, 203}) {
+    FleetAuthority copy = backup;
+    revoke_serials(copy, {serial});
+    offer_map(copy);
+  }
+  for (int start = 0; start < 2; ++start) {
+    restart_with_only_pool_map_key();
+    expect_revocations({100, 201, 202, 203});
+    EXPECT_EQ(reader.client->get_pool_map().get_other_maps().size(), 3);
+  }
+}
+
+TEST_F(DeviceMapTest, ValueOfPoolMapKeyKeepsRevocationsOfCopiedMapThatWasRemoved) {
+  const FleetAuthority first_fleet = pool.fleet;
+  revoke_serials(pool.fleet, {100, 101});
+  offer_map(pool.fleet);
+  revoke_serials(backup, {201});
+  restart_with_map(backup);
+  restart_with_only_pool_map_key();
+  restart_with_map(first_fleet);
+  expect_revocations({100, 101, 201});
+}
+
+TEST_F(DeviceMapTest, MigratesValuesOfReleaseWithOneOtherMap) {
+  revoke_serials(pool.fleet, {100});
+  revoke_serials(backup, {201});
+  const AuthorityKey& key = reader.identity->authority_key;
+  Bytes encoded{2};
+  encoded.insert(encoded.end(), key.begin(), key.end());
+  encoded.insert(encoded.end(), {0, 0, 0, 50, 0, 0, 0, 100, 0, 0, 0, 201});
+  const Digest checksum = compute_hash({key, encoded});
+  encoded.insert(encoded.end(), checksum.begin(), checksum.end());
+  reader.cache.store_value(kRevocationsCacheKey, encoded);
+  reader.cache.store_value(kPoolMapCacheKey, pool.fleet.get_pool_map()->get_encoded());
+  reader.cache.store_value("other-pool-map", backup.get_pool_map()->get_encoded());
+  pool.start_device(reader);
+  restart_with_only_pool_map_key();
+  expect_revocations({50, 100, 201});
+  EXPECT_TRUE(reader.client->get_pool_map().has_fingerprint(backup.get_pool_map()->get_fingerprint()));
+}
+
+TEST_F(DeviceMapTest, AdoptsNeighborsMapOfHigherGenerationAndKeepsRevocations) {
+  revoke_serials(pool.fleet, {100});
+  offer_map(pool.fleet);
+  PoolMapContents contents = backup.get_pool_map()->get_contents();
+  ASSERT_THAT(add_pending_servers(backup, std::array{make_server_specs(4).back()}, contents), IsOk());
+  const std::vector<std::string> names{"server0", "server1", "server2"};
+  ASSERT_THAT(mark_servers_removed(names, ServerState::kLost, contents), IsOk());
+  start_generation_if_rebuilt(backup.get_pool_map()->get_contents(), 1'800'000'000'000, contents);
+  ASSERT_THAT(backup.publish_pool_map(contents), IsOk());
+  for (const FleetAuthority* fleet : {&backup, &pool.fleet}) {
+    offer_map(*fleet);
+    EXPECT_EQ(reader.client->get_pool_map().get_contents(), backup.get_pool_map()->get_contents());
+    expect_revocations({100});
+  }
+}
+
+TEST_F(DeviceMapTest, DeviceWithPoolKeysCannotRegisterAfterRevocationOfItsName) {
+  ASSERT_NE(reader.client->get_pool_keys(), nullptr);
+  // The device could otherwise stop by itself.
+  pool.should_hold = [](const Packet& packet) {
+    return !packet.is_replication() && packet.destination >= kFirstDeviceNode && packet.payload.size() > 200;
+  };
+  ASSERT_THAT(pool.fleet.add_revocations({.names = {{reader.get_id(), 1}}}), IsOk());
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(1s);
+  EXPECT_EQ(pool.run_update(reader, 3s), 0);
+  EXPECT_EQ(reader.client->get_pool_map().get_epoch(), 1);
+  EXPECT_TRUE(reader.client->is_revoked());
 }
 
 class DamagedRevocationsTest : public DeviceMapTest {
@@ -133,6 +216,21 @@ TEST_F(DamagedRevocationsTest, OneIntactCopyKeepsTrust) {
   for (const std::string_view key : {kRevocationsCacheKey, kPoolMapCacheKey}) {
     restart_with_damage({key});
     EXPECT_TRUE(is_writer_trusted());
+  }
+}
+
+TEST_F(DamagedRevocationsTest, DamageOfAnyByteOfSeveralMapsLosesNoRevocation) {
+  ASSERT_THAT(pool.fleet.add_revocations({.names = {{writer.get_id(), 1}}}), IsOk());
+  revoke_serials(backup, {201});
+  offer_map(backup);
+  offer_map(pool.fleet);
+  const Bytes intact = reader.cache.load_value(kPoolMapCacheKey).value();
+  for (std::size_t index = 0; index < intact.size(); index += 7) {
+    Bytes damaged = intact;
+    damaged[index] ^= 1;
+    reader.cache.store_value(kPoolMapCacheKey, damaged);
+    const auto map = load_device_pool_map(*reader.identity, reader.cache);
+    EXPECT_TRUE(map->is_revoked(201) && map->is_revoked(writer.identity->certificate)) << index;
   }
 }
 
@@ -245,7 +343,7 @@ TEST_F(DeviceMapTest, ServersWithTwoMapsOfOneEpochReportThatAndHonorBoth) {
   pool.start_server(second);
   pool.run_for(2s);
   for (const Node server : {first, second, third}) {
-    EXPECT_THAT(pool.get_server(server).process->get_pool_map()->get_revoked_serials(),
+    EXPECT_THAT(pool.get_server(server).process->get_pool_map()->get_revocations().serials,
                 testing::ElementsAre(100, 201));
     EXPECT_EQ(pool.get_status(server).refused_map.epoch, 2);
   }
@@ -314,7 +412,7 @@ class ConflictingMapsTest : public DeviceMapTest, public testing::WithParamInter
   }
 
   std::vector<std::uint32_t> get_revoked_serials(Node server) {
-    return pool.get_server(server).process->get_pool_map()->get_revoked_serials();
+    return pool.get_server(server).process->get_pool_map()->get_revocations().serials;
   }
 };
 
@@ -332,8 +430,8 @@ TEST_P(ConflictingMapsTest, RevocationsSurviveRestartsAndLaterMaps) {
 TEST_P(ConflictingMapsTest, RevocationsSurviveRewriteOfLog) {
   PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
   constexpr std::size_t kAddedCount = 90'000;
-  contents.revoked_serials.resize(GetParam() + kAddedCount);
-  std::iota(contents.revoked_serials.end() - kAddedCount, contents.revoked_serials.end(), 100'000);
+  contents.revocations.serials.resize(GetParam() + kAddedCount);
+  std::iota(contents.revocations.serials.end() - kAddedCount, contents.revocations.serials.end(), 100'000);
   const MemoryRegistryStorage& disk = pool.get_server(third).disk;
   bool is_rewritten = false;
   for (int count = 0; count < 20 && !is_rewritten; ++count) {
@@ -365,7 +463,7 @@ TEST_P(ConflictingMapsTest, DeviceDownloadsAllMapsDespiteLoss) {
   };
   std::ignore = look_up_writer();
   pool.run_for(30s);
-  EXPECT_EQ(reader.client->get_pool_map().get_revoked_serials().size(), 3 * GetParam());
+  EXPECT_EQ(reader.client->get_pool_map().get_revocations().serials.size(), 3 * GetParam());
   EXPECT_EQ(reader.client->get_next_timeout(), kNever);
 }
 
@@ -374,7 +472,7 @@ TEST_P(ConflictingMapsTest, DeviceWithUnpublishedMapDownloadsAllMaps) {
   restart_with_map(pool.fleet);
   std::ignore = look_up_writer();
   pool.run_for(10s);
-  EXPECT_EQ(reader.client->get_pool_map().get_revoked_serials().size(), 3 * GetParam() + 1);
+  EXPECT_EQ(reader.client->get_pool_map().get_revocations().serials.size(), 3 * GetParam() + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Counts, ConflictingMapsTest, testing::Values(1, 1000));
@@ -391,9 +489,9 @@ TEST_F(DeviceMapTest, DeviceKeepsOtherMapUntilItsOwnHasTheRevocations) {
       reader.client->get_pool_map().has_fingerprint(backup.get_pool_map()->get_fingerprint()));
   revoke_serials(pool.fleet, {201});
   offer_map(pool.fleet);
-  EXPECT_EQ(reader.client->get_pool_map().get_other_map(), nullptr);
+  EXPECT_THAT(reader.client->get_pool_map().get_other_maps(), testing::IsEmpty());
   pool.start_device(reader);
-  EXPECT_EQ(reader.client->get_pool_map().get_other_map(), nullptr);
+  EXPECT_THAT(reader.client->get_pool_map().get_other_maps(), testing::IsEmpty());
 }
 
 TEST_F(DeviceMapTest, ConflictingMapOfNeighborIsKeptWithoutNewRevocations) {
@@ -403,7 +501,7 @@ TEST_F(DeviceMapTest, ConflictingMapOfNeighborIsKeptWithoutNewRevocations) {
     ASSERT_THAT(pool.fleet.publish_pool_map(pool.fleet.get_pool_map()->get_contents()), IsOk());
   }
   offer_map(pool.fleet);
-  EXPECT_NE(reader.client->get_pool_map().get_other_map(), nullptr);
+  EXPECT_EQ(reader.client->get_pool_map().get_other_maps().size(), 1);
 }
 
 TEST_F(DeviceMapTest, AdoptsMapOfServersThatANeighborOfferedFirst) {

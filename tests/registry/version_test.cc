@@ -122,7 +122,7 @@ TEST_F(VersionTest, DeviceReportsServerWithoutCommonVersionUntilOneMatches) {
 TEST_F(VersionTest, MapWithUnknownFieldsStillRevokes) {
   pool.run_update(writer);
   PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
-  contents.revoked_serials = {writer.identity->certificate.serial};
+  contents.revocations.serials = {writer.identity->certificate.serial};
   contents.extension_fields = {9, 2, 0xaa, 0xbb};
   pool.publish_map(contents, first);
   reader.client->handle_pool_epoch(2, pool.now);

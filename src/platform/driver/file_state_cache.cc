@@ -16,8 +16,8 @@ namespace {
 constexpr std::string_view kCacheDirectoryName = "cache";
 constexpr std::array kDurableKeys{kRevocationsCacheKey, kPoolMapCacheKey, DepartureLog::kCacheKey};
 constexpr Duration kRetryInterval = 500ms;
-// The pool map is the largest value.
-constexpr std::size_t kMaxValueSize = kMaxPoolMapSize;
+// The pool map is the largest value. It includes the device's other maps.
+constexpr std::size_t kMaxValueSize = 64 * kMaxPoolMapSize;
 
 bool is_durable_key(std::string_view key) { return std::ranges::count(kDurableKeys, key) > 0; }
 

@@ -8,10 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
-#include <ranges>
 #include <set>
 
 #include "base/random.h"
+#include "platform/fleet/revocation_plan.h"
 #include "platform/fleet/state_directory.h"
 
 // A change has three steps. New state directories are written under staging/ and synchronized.
@@ -186,7 +186,7 @@ std::uint32_t select_first_serial(std::span<const Enrollment> enrollments,
 tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
   return make_error(ErrorCode::kNotFound,
                     fmt::format("device '{}' is not enrolled, so nothing was changed; 'roamlink "
-                                "fleet list' shows the enrolled names",
+                                "fleet list' shows the enrolled names. If it was enrolled after this directory's backup, revoke it with 'roamlink fleet revoke --unknown'",
                                 name));
 }
 
@@ -294,7 +294,7 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
   std::vector<Enrollment> selected;
   std::vector<std::string> names;
   for (const Enrollment& enrollment : enrollments) {
-    if (policy == ExistingNamePolicy::kSkip && certificates_.newest.contains(enrollment.name))
+    if (policy == ExistingNamePolicy::kSkip && is_known_name(enrollment.name))
       continue;
     selected.push_back(enrollment);
     names.push_back(enrollment.name);
@@ -396,33 +396,52 @@ Result<void> FleetDirectory::import_device_directories(std::span<const std::stri
   return import_authentic_certificates(std::move(certificates));
 }
 
-Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names) {
-  // With nothing to revoke, the commit still completes one that a crash interrupted.
-  return import_device_directories(names)
-      .and_then([&] { return sign_revocations(names); })
-      .and_then([&] { return commit_map_change(*authority_.get_pool_map()); });
+Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names,
+                                            bool allows_unknown_names) {
+  if (auto result = import_device_directories(names); !result) return result;
+  for (const std::string& name : names) {
+    if (is_known_name(name)) continue;
+    if (!allows_unknown_names) return make_not_enrolled_error(name);
+    if (auto result = validate_device_name(name); !result) return result;
+  }
+  return sign_revocations(names).and_then(
+      [&] { return commit_map_change(*authority_.get_pool_map()); });
+}
+
+Result<void> FleetDirectory::complete_name_revocations() {
+  const std::shared_ptr<const PoolMap> map = authority_.get_pool_map();
+  std::vector<std::uint32_t> serials;
+  certificates_.visit_certificates([&](const Certificate& certificate) {
+    if (!lacks_revoked_serial(map->get_revocations(), certificate)) return;
+    serials.push_back(certificate.serial);
+    const Certificate& newest = certificates_.newest.at(certificate.name);
+    unverified_revocations_.emplace(certificate.name, map->is_revoked(newest) ? 0 : newest.serial);
+  });
+  if (serials.empty()) return {};
+  return authority_.revoke_serials(serials).and_then([&] { return commit_map_change(*map); });
+}
+
+Result<void> FleetDirectory::check_serials_are_distinct(std::span<const std::string> revoked_names) const {
+  const std::set<std::string> names = list_serial_collisions(
+      certificates_, authority_.get_pool_map()->get_revocations(), revoked_names);
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    fmt::format("another copy of the fleet directory gave the serial of {} to another "
+                                "device, and the revocation of a serial applies to both; run "
+                                "'roamlink fleet enroll --replace' for each of these names",
+                                fmt::join(names, ", ")));
+}
+
+bool FleetDirectory::is_known_name(const std::string& name) const {
+  const RevocationSet& revocations = authority_.get_pool_map()->get_revocations();
+  return certificates_.newest.contains(name) ||
+         revocations.get_revocation_time_ms(compute_device_id(name)) != 0;
 }
 
 Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
-  const PoolMap& pool_map = *authority_.get_pool_map();
-  std::vector<std::uint32_t> serials;
-  // A restored directory may know a predecessor only from the certificate of its replacement.
-  const auto add_serials = [&](const Certificate& certificate) {
-    serials.push_back(certificate.serial);
-    std::ranges::copy(certificate.replaced_serials, std::back_inserter(serials));
-  };
-  for (const std::string& name : names) {
-    const auto entry = certificates_.newest.find(name);
-    if (entry == certificates_.newest.end()) return make_not_enrolled_error(name);
-    add_serials(entry->second);
-  }
-  const std::set<std::string_view> revoked_names(names.begin(), names.end());
-  for (const Certificate& certificate : certificates_.earlier) {
-    if (revoked_names.contains(certificate.name)) add_serials(certificate);
-  }
-  std::erase_if(serials, [&](std::uint32_t serial) { return pool_map.is_revoked(serial); });
-  const Result<void> result = serials.empty() ? Result<void>() : authority_.revoke_serials(serials);
-  return result.map([&] {
+  const RevocationSet& current = authority_.get_pool_map()->get_revocations();
+  return authority_.add_revocations(plan_revocations(names, certificates_, current, read_unix_time_ms()))
+      .map([&] {
     for (const std::string& name : names) unverified_revocations_[name] = 0;
   });
 }
@@ -439,12 +458,11 @@ Result<void> FleetDirectory::stage_revocations(std::span<const std::string> name
 
 Result<void> FleetDirectory::mark_revocations_verified(std::set<std::string> names,
                                                        const PoolMap& verified_map) {
-  const auto exclude_if_revoked_later = [&](const Certificate& certificate) {
-    if (authority_.get_pool_map()->is_revoked(certificate) && !verified_map.is_revoked(certificate))
+  certificates_.visit_certificates([&](const Certificate& certificate) {
+    if (authority_.get_pool_map()->is_revoked(certificate) && !verified_map.is_revoked(certificate.serial)) {
       names.erase(certificate.name);
-  };
-  std::ranges::for_each(std::views::values(certificates_.newest), exclude_if_revoked_later);
-  std::ranges::for_each(certificates_.earlier, exclude_if_revoked_later);
+    }
+  });
   for (const std::string& name : names) unverified_revocations_.erase(name);
   return store_verification_state();
 }
@@ -507,9 +525,9 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
       return make_error(ErrorCode::kInvalidArgument,
                         fmt::format("device name '{}' is given twice", name));
     }
-    if (is_replacement && !certificates_.newest.contains(name))
+    if (is_replacement && !is_known_name(name))
       return make_not_enrolled_error(name);
-    if (!is_replacement && (certificates_.newest.contains(name) ||
+    if (!is_replacement && (is_known_name(name) ||
                             path_exists(get_device_directory(directory_, name)))) {
       return make_error(ErrorCode::kAlreadyExists,
                         fmt::format("device '{}' is already enrolled, so nothing was changed; use "
@@ -552,7 +570,7 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
   if (auto result = create_private_directories(staging_directory); !result) return result;
   const std::vector<std::uint32_t>& revoked =
-      authority_.get_pool_map()->get_contents().revoked_serials;
+      authority_.get_pool_map()->get_revocations().serials;
   absl::flat_hash_set<std::uint32_t> used_serials(revoked.begin(), revoked.end());
   for (const auto& [name, certificate] : certificates_.newest)
     used_serials.insert(certificate.serial);

@@ -57,11 +57,18 @@ class FleetDirectory {
   /// Records authentic certificates, revoked or not, that another copy of this directory may have
   /// issued.
   [[nodiscard]] Result<void> import_certificates(std::span<const Certificate> certificates);
-  /// Revokes every certificate of all of the devices, or none. The epoch is unchanged if all were
-  /// already revoked.
-  [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names);
+  /// Revokes every certificate of all of the devices, known or not, or none. Fails for a name that
+  /// the directory does not know, unless `allows_unknown_names`.
+  [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names,
+                                            bool allows_unknown_names = false);
+  /// Revokes the serial of each certificate that only its name revokes, and marks that name
+  /// unverified. The map is unchanged if there is none.
+  [[nodiscard]] Result<void> complete_name_revocations();
+  /// Fails if a device has the serial of another, so that revoking that one revokes both. Unless
+  /// `revoked_names` is empty, only the serials of those count.
+  [[nodiscard]] Result<void> check_serials_are_distinct(std::span<const std::string> revoked_names = {}) const;
   /// Removes `names` from the `UnverifiedRevocations`, to which each revocation adds its name.
-  /// A name stays if it has a revoked certificate that `verified_map` does not revoke.
+  /// A name stays if it has a revoked serial that `verified_map` does not revoke.
   [[nodiscard]] Result<void> mark_revocations_verified(std::set<std::string> names,
                                                        const PoolMap& verified_map);
   /// Signs `contents` under the next epoch, creates the state directories of new servers, and
@@ -80,6 +87,8 @@ class FleetDirectory {
   /// A backup that was extracted over the directory lacks the certificates of later devices.
   [[nodiscard]] Result<void> import_device_directories(std::span<const std::string> names);
 
+  /// Returns whether the directory has a certificate of `name`, or its map a revocation of it.
+  [[nodiscard]] bool is_known_name(const std::string& name) const;
   [[nodiscard]] Result<void> validate_enrollments(std::span<const Enrollment> enrollments,
                                                   ExistingNamePolicy policy) const;
   /// Returns the name of each key that was ever certified.

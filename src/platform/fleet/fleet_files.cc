@@ -22,7 +22,7 @@ constexpr TaggedFormat kRevocationCountFormat{"revocation-count", 2, 2 * sizeof(
 Bytes encode_revocation_count(const IssuedCertificates& certificates, const PoolMap& pool_map) {
   Bytes body(2 * sizeof(std::uint32_t));
   ByteWriter writer(body);
-  writer.write(pool_map.get_revoked_serials().size(), sizeof(std::uint32_t));
+  writer.write(pool_map.get_revocations().serials.size(), sizeof(std::uint32_t));
   // The replacement of a revoked device adds no revocation.
   writer.write(certificates.earlier.size(), sizeof(std::uint32_t));
   return body;

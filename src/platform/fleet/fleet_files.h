@@ -21,6 +21,12 @@ struct IssuedCertificates {
   std::map<std::string, Certificate> newest;  ///< By name.
   /// The other certificates of those names, so that their keys are never certified again.
   std::vector<Certificate> earlier;
+
+  template <typename Visitor>
+  void visit_certificates(const Visitor& visit) const {
+    for (const auto& [name, certificate] : newest) visit(certificate);
+    for (const Certificate& certificate : earlier) visit(certificate);
+  }
 };
 
 /// The names whose revocation has not been compared with the certificates in the pool. The value is

@@ -29,11 +29,27 @@ std::vector<Certificate> decode_device_certificates(
   return certificates;
 }
 
+Placement compute_placement(const PoolMap& map, std::string_view name) {
+  const DeviceId id = compute_device_id(name);
+  return {map.get_home_servers(id), map.get_next_home_servers(id)};
+}
+
+std::size_t find_server_index(const PoolMap& map, ServerId id) {
+  return map.find_server(id) - map.get_servers().data();
+}
+
+/// Returns whether a server has stored `map` and has recovered the records of `placement`.
+bool is_current_replica(const RegistryStatus& status, const PoolMap& map, const Placement& placement) {
+  return status.map_fingerprint == map.get_fingerprint() && status.is_map_durable &&
+         status.unmerged_servers.size() < kMaxListedServerCount &&
+         std::ranges::none_of(status.unmerged_servers, [&](ServerId id) { return placement.has_replica(id); });
+}
+
 /// Adds a job with `index` for each of `servers` that has an entry in `statuses`.
 void add_jobs(const PoolMap& map, const ServerStatuses& statuses, std::span<const ServerId> servers,
               std::size_t index, std::vector<Job>& jobs) {
   for (const ServerId id : servers) {
-    const std::size_t server = map.find_server(id) - map.get_servers().data();
+    const std::size_t server = find_server_index(map, id);
     if (statuses[server]) jobs.push_back({server, index});
   }
 }
@@ -131,11 +147,13 @@ Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity
   const PoolMap& map = *identity.pool_map;
   return run_query(identity, map.get_servers(), timeout, [&](OperatorExchange& exchange) {
     std::vector<Job> jobs;
+    std::vector<Placement> placements;
     for (std::size_t index = 0; index < names.size(); ++index) {
-      add_jobs(map, statuses, map.get_home_servers(compute_device_id(names[index])), index, jobs);
+      placements.push_back(compute_placement(map, names[index]));
+      add_jobs(map, statuses, placements.back().get_replicas(), index, jobs);
     }
     std::set<std::string> certificates;
-    std::vector<bool> is_answered(names.size());
+    std::vector<ServerSet> current_servers(names.size());
     exchange.run_jobs(
         jobs,
         [&](Job job, std::uint64_t request_id) {
@@ -147,7 +165,9 @@ Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity
             return JobStatus::kPending;
           const auto* reply = std::get_if<replication::ReadReply>(&message);
           if (reply == nullptr) return JobStatus::kUnanswered;
-          is_answered[job.index] = true;
+if (is_current_replica(*statuses[job.server], map, placements[job.index])) {
+insert_server(current_servers[job.index], map.get_servers()[job.server].id);
+}
           if (const std::optional<RecordView>& record = reply->newer_record) {
             certificates.emplace(as_string_view(record->certificate));
             ByteReader overwritten(record->content);
@@ -159,10 +179,25 @@ Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity
         });
     RegisteredCertificates result{decode_device_certificates(certificates, identity.authority_key)};
     for (std::size_t index = 0; index < names.size(); ++index) {
-      if (!is_answered[index]) result.unanswered_names.push_back(names[index]);
+      if (!placements[index].is_quorum(current_servers[index])) {
+result.unanswered_names.push_back(names[index]);
+}
     }
     return result;
   });
+}
+
+bool is_quorum_recovering(const PoolMap& map, const ServerStatuses& statuses, std::string_view name) {
+  const Placement placement = compute_placement(map, name);
+  ServerSet answering_servers;
+  ServerSet current_servers;
+  for (const ServerId id : placement.get_replicas()) {
+    const std::optional<RegistryStatus>& status = statuses[find_server_index(map, id)];
+    if (!status) continue;
+    answering_servers.push_back(id);
+    if (is_current_replica(*status, map, placement)) current_servers.push_back(id);
+  }
+  return placement.is_quorum(answering_servers) && !placement.is_quorum(current_servers);
 }
 
 Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity,
@@ -176,8 +211,7 @@ Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity
     std::vector<Job> jobs;
     for (const Certificate& certificate : certificates) {
       const DeviceId id = compute_device_id(certificate.name);
-      const Placement& placement =
-          placements.emplace_back(map.get_home_servers(id), map.get_next_home_servers(id));
+      const Placement& placement = placements.emplace_back(compute_placement(map, certificate.name));
       add_jobs(map, statuses, placement.get_replicas(), tombstones.size(), jobs);
       tombstones.emplace_back(id, certificate.serial, encode_certificate(certificate),
                               TombstoneVersion::kFromOperator);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "crypto/identity.h"
@@ -38,11 +39,16 @@ struct RegisteredCertificates {
   std::vector<std::string> unanswered_names;
 };
 
-/// Reads each copy of the records of `names`, from the home servers that have an entry in
-/// `statuses`, until none has answered for `timeout`. A name is unanswered if no home answered.
+/// Reads each copy of the records of `names`, from the replicas that have an entry in `statuses`,
+/// until none has answered for `timeout`. A name is unanswered unless a current quorum answered:
+/// replicas that had stored the map and recovered the record. Those have every certificate that has
+/// registered, and refuse each that the map revokes.
 [[nodiscard]] Result<RegisteredCertificates> find_registered_certificates(
     const ServerIdentity& identity, const ServerStatuses& statuses,
     std::span<const std::string> names, Duration timeout);
+/// Returns whether the replicas of `name` that have an entry in `statuses` are a quorum, but not a
+/// current one.
+[[nodiscard]] bool is_quorum_recovering(const PoolMap& map, const ServerStatuses& statuses, std::string_view name);
 /// Gives revoked `certificates` to the servers that have an entry in `statuses`, so that
 /// `list_registered_certificates` returns them. Returns the names of those that no quorum stored.
 [[nodiscard]] Result<std::vector<std::string>> store_tombstones(
