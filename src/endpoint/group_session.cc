@@ -239,7 +239,7 @@ void GroupSession::decline_for(Duration duration, TimePoint now) {
 void GroupSession::check_revocation(TimePoint now) {
   const DirectoryClient& directory = context_.connections.paths.directory;
   if (directory.is_revoked() ||
-      (owner_serial_ && directory.get_pool_map().is_revoked(*owner_serial_))) {
+      (owner_serial_ && definition_.owner && context_.connections.peers.is_revoked(compute_device_id(*definition_.owner), *owner_serial_))) {
     close(CloseReason::kRevoked, now);
   }
 }

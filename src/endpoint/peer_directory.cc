@@ -36,14 +36,28 @@ std::vector<CandidateStatus> list_candidates(const LinkCandidates& link, const P
   return candidates;
 }
 
-std::optional<Certificate> PeerDirectory::load_certificate(DeviceId peer) const {
+std::optional<Certificate> PeerDirectory::load_certificate(DeviceId peer) {
   const std::optional<Bytes> encoded = cache_.load_value(make_certificate_key(peer));
   std::optional<Certificate> certificate = encoded ? decode_certificate(*encoded) : std::nullopt;
   const bool is_trusted =
       certificate && compute_device_id(certificate->name) == peer &&
       is_trusted_certificate(*certificate, CertificateRole::kDevice, identity_.authority_key,
                              directory_.get_pool_map());
-  return is_trusted ? certificate : std::nullopt;
+  if (!is_trusted) return std::nullopt;
+  record_revocation_time(*certificate);
+  return certificate;
+}
+
+void PeerDirectory::record_revocation_time(const Certificate& certificate) {
+  if (certificate.last_revocation_time_ms == 0) return;
+  revocation_times_ms_[certificate.serial] = certificate.last_revocation_time_ms;
+}
+
+bool PeerDirectory::is_revoked(DeviceId peer, std::uint32_t serial) const {
+  const RevocationSet& revocations = directory_.get_pool_map().get_revocations();
+  const auto entry = revocation_times_ms_.find(serial);
+  const std::uint64_t time_ms = entry != revocation_times_ms_.end() ? entry->second : 0;
+  return revocations.has_serial(serial) || time_ms < revocations.get_revocation_time_ms(peer);
 }
 
 bool PeerDirectory::is_revoked(DeviceId peer) const {
@@ -55,6 +69,7 @@ bool PeerDirectory::is_revoked(DeviceId peer) const {
 
 void PeerDirectory::store_certificate(DeviceId peer, const Certificate& certificate) {
   revoked_peers_.erase(peer);
+  record_revocation_time(certificate);
   const std::string key = make_certificate_key(peer);
   const Bytes encoded = encode_certificate(certificate);
   if (cache_.load_value(key) != encoded) cache_.store_value(key, encoded);
