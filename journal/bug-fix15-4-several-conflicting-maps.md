@@ -7,3 +7,4 @@
 - **Test:** `ConflictingMapsTest`, `test_sync_takes_the_revocations_of_several_conflicting_maps`.
 - **Cost:** Two extension fields between servers. With three or more maps, a phone downloads each once after every start, until `pool sync`.
 - **Remainder:** By the code, a phone without servers offers its neighbors only its own map and the last conflicting one.
+- **Later:** A phone now passes on every conflicting map; see [revocation-by-name.md](revocation-by-name.md).

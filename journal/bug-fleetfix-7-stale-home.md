@@ -9,3 +9,4 @@
 - **Test:** `test_one_stale_server_does_not_verify_a_revocation`.
 - **Cost and remainder:** The revocation itself still exits with 0 if one home answers, so that a lost phone can be
   revoked during an outage.
+- **Later:** The revocation now covers the name, and exits with 0 only on a current quorum; see [revocation-by-name.md](revocation-by-name.md).

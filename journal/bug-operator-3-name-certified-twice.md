@@ -11,3 +11,4 @@
   `tests/fleet/test_outdated_directory.py`.
 - **Cost and remainder:** An enrollment takes one more round trip per 64 names and server, and a sync one per 64 records
   of a server. A phone that never registered stays unknown to a restored directory.
+- **Later:** Revocation by name was built after all, for the checks that have a certificate; see [revocation-by-name.md](revocation-by-name.md).

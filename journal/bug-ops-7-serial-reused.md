@@ -9,3 +9,4 @@
 - **Test:** `FleetDirectoryTest.ReplacementsInTwoCopiesGetDistinctSerials`.
 - **Cost and remainder:** Serials of phones that never registered are unknown after a restore. Two such enrollments of
   1,000 phones overlap with a calculated probability of about 1 in 10,000.
+- **Later:** `pool sync` and revocations report equal serials; see [revocation-by-name.md](revocation-by-name.md).

@@ -10,3 +10,4 @@
 - **Cost:** While an earlier revocation is unverified, a change first waits for its tombstones, and 2 s for a silent server.
 - **Remainder:** A server that starts from `fleet/servers/NAME` has the map without any query. The next command stores
   those tombstones.
+- **Later:** The map has the revoked name, which then cannot be enrolled again without `--replace`; see [revocation-by-name.md](revocation-by-name.md).

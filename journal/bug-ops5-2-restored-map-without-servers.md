@@ -7,3 +7,4 @@
 - **Test:** `test_map_of_an_outdated_backup_is_honored_and_spreads_without_servers` and `DeviceMapTest.DeviceKeepsOtherMapUntilItsOwnHasTheRevocations`.
 - **Cost:** 10 bytes per beacon from epoch 2, and 10 more with a second map.
 - **Remainder:** A phone honors any number of conflicting maps, but passes on only two.
+- **Later:** A phone now passes on every conflicting map; see [revocation-by-name.md](revocation-by-name.md).

@@ -9,3 +9,4 @@
 - **Why that remains:** The server and the device then have exactly the state of a pool that never grew, and hear from nobody who
   knows more. Any rule that refuses there also stops a pool of one server after its documented redeployment. A marker of the first
   start would be restored with a copy of the directory, and an expiring map would stop a fleet whose operator is absent.
+- **Later:** A phone no longer reports such an answer as "never registered"; the rest is a documented limit; see [revocation-by-name.md](revocation-by-name.md).

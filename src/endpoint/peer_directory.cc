@@ -44,20 +44,14 @@ std::optional<Certificate> PeerDirectory::load_certificate(DeviceId peer) {
       is_trusted_certificate(*certificate, CertificateRole::kDevice, identity_.authority_key,
                              directory_.get_pool_map());
   if (!is_trusted) return std::nullopt;
-  record_revocation_time(*certificate);
+  revocation_times_ms_[certificate->serial] = certificate->last_revocation_time_ms;
   return certificate;
-}
-
-void PeerDirectory::record_revocation_time(const Certificate& certificate) {
-  if (certificate.last_revocation_time_ms == 0) return;
-  revocation_times_ms_[certificate.serial] = certificate.last_revocation_time_ms;
 }
 
 bool PeerDirectory::is_revoked(DeviceId peer, std::uint32_t serial) const {
   const RevocationSet& revocations = directory_.get_pool_map().get_revocations();
   const auto entry = revocation_times_ms_.find(serial);
-  const std::uint64_t time_ms = entry != revocation_times_ms_.end() ? entry->second : 0;
-  return revocations.has_serial(serial) || time_ms < revocations.get_revocation_time_ms(peer);
+  return revocations.has_serial(serial) || (entry != revocation_times_ms_.end() && entry->second < revocations.get_revocation_time_ms(peer));
 }
 
 bool PeerDirectory::is_revoked(DeviceId peer) const {
@@ -69,7 +63,7 @@ bool PeerDirectory::is_revoked(DeviceId peer) const {
 
 void PeerDirectory::store_certificate(DeviceId peer, const Certificate& certificate) {
   revoked_peers_.erase(peer);
-  record_revocation_time(certificate);
+  revocation_times_ms_[certificate.serial] = certificate.last_revocation_time_ms;
   const std::string key = make_certificate_key(peer);
   const Bytes encoded = encode_certificate(certificate);
   if (cache_.load_value(key) != encoded) cache_.store_value(key, encoded);

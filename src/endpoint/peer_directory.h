@@ -26,7 +26,7 @@ class PeerDirectory {
   /// Returns whether the last certificate of `peer` that the pool or the cache had is revoked.
   [[nodiscard]] bool is_revoked(DeviceId peer) const;
   /// Returns whether the certificate of `peer` with `serial` is revoked, by that serial or by name.
-  /// Precondition: this object has returned or stored that certificate.
+  /// The name counts only if this object has returned or stored that certificate.
   [[nodiscard]] bool is_revoked(DeviceId peer, std::uint32_t serial) const;
   void store_certificate(DeviceId peer, const Certificate& certificate);
 
@@ -47,7 +47,6 @@ class PeerDirectory {
     std::string peer_name;
   };
 
-  void record_revocation_time(const Certificate& certificate);
   [[nodiscard]] Result<PeerRecord> describe_record(const DirectoryRecord& record) const;
 
   const DeviceIdentity& identity_;
@@ -57,7 +56,7 @@ class PeerDirectory {
   absl::flat_hash_map<DeviceId, std::vector<SocketAddress>> addresses_;
   absl::flat_hash_map<DeviceId, std::vector<PendingLookup>> lookups_;  ///< Oldest first.
   absl::flat_hash_set<DeviceId> revoked_peers_;  ///< According to their last lookups.
-  /// Each `Certificate::last_revocation_time_ms` above 0, by serial. The cache may drop certificates.
+  /// Each `Certificate::last_revocation_time_ms`, by serial. The cache may drop certificates.
   absl::flat_hash_map<std::uint32_t, std::uint64_t> revocation_times_ms_;
   std::size_t reported_lookup_count_ = 0;
   std::uint64_t last_lookup_id_ = 0;
