@@ -72,17 +72,19 @@ struct Verification {
   std::set<std::string> stored_names;
   std::set<std::string> missed_names;  ///< With a valid certificate other than their replacement.
   std::set<std::string> unconfirmed_names;  ///< No current quorum has answered or stored them.
-  bool lacks_serials = false;  ///< The map revokes a certificate only by its name.
+  bool lacks_serials = false;               ///< The map revokes a certificate only by its name.
 };
 
-Result<PoolSnapshot> wait_for_recovered_homes(const FleetAuthority& authority, std::span<const std::string> names) {
+Result<PoolSnapshot> wait_for_recovered_homes(const FleetAuthority& authority,
+                                              std::span<const std::string> names) {
   const TimePoint deadline = read_clock() + kRecoveryTimeout;
   while (true) {
     Result<PoolSnapshot> pool = distribute_map(authority, kReplyTimeout);
     const auto is_recovering = [&](const std::string& name) {
       return is_quorum_recovering(*pool->map, pool->statuses, name);
     };
-    if (!pool || !pool->check_directory_is_current() || read_clock() >= deadline || std::ranges::none_of(names, is_recovering)) {
+    if (!pool || !pool->check_directory_is_current() || read_clock() >= deadline ||
+        std::ranges::none_of(names, is_recovering)) {
       return pool;
     }
     std::this_thread::sleep_for(kRecoveryPollInterval);
@@ -147,11 +149,13 @@ Result<void> report_verification(const Verification& verification) {
                     fmt::join(verification.missed_names, ", ")));
   }
   if (verification.unconfirmed_names.empty()) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    fmt::format("the revocation of {} is in effect on the servers that have the map, but no "
-                    "majority of its home servers is up to date and has confirmed it, so it may be incomplete; "
-                    "repair what 'roamlink pool status' shows, and run 'roamlink pool publish'",
-                                fmt::join(verification.unconfirmed_names, ", ")));
+  return make_error(
+      ErrorCode::kUnavailable,
+      fmt::format("the revocation of {} is in effect on the servers that have the map, but no "
+                  "majority of its home servers is up to date and has confirmed it, so it may be "
+                  "incomplete; "
+                  "repair what 'roamlink pool status' shows, and run 'roamlink pool publish'",
+                  fmt::join(verification.unconfirmed_names, ", ")));
 }
 
 }  // namespace
@@ -164,7 +168,9 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
       });
   if (!found) return tl::unexpected(found.error());
   Result<void> result = FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& fleet) {
-    return fleet.import_certificates(found->certificates).and_then([&] { return fleet.complete_name_revocations(); });
+    return fleet.import_certificates(found->certificates).and_then([&] {
+      return fleet.complete_name_revocations();
+    });
   });
   if (!result || found->unanswered_names.empty()) return result;
   return make_error(ErrorCode::kUnavailable,
@@ -219,13 +225,17 @@ Result<void> verify_revocations(const std::string& fleet_directory) {
           .and_then([&] { return report_verification(*verification); });
     }
     if (!is_writable(fleet_directory)) {
-      return make_error(ErrorCode::kPermissionDenied,
-                        "a revoked name has a registered phone that the fleet directory lacks, and its "
-                        "revocation needs another pool map; run 'roamlink pool publish' on a writable copy");
+      return make_error(
+          ErrorCode::kPermissionDenied,
+          "a revoked name has a registered phone that the fleet directory lacks, and its "
+          "revocation needs another pool map; run 'roamlink pool publish' on a writable copy");
     }
-    Result<void> result = FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& directory) {
-      return directory.import_certificates(certificates).and_then([&] { return directory.complete_name_revocations(); });
-    });
+    Result<void> result =
+        FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& directory) {
+          return directory.import_certificates(certificates).and_then([&] {
+            return directory.complete_name_revocations();
+          });
+        });
     if (!result) return result;
   }
 }

@@ -75,9 +75,8 @@ Result<void> sign_revocation(const RevokeOptions& options) {
 }
 
 Result<void> run_revoke(const RevokeOptions& options) {
-  return sign_revocation(options).and_then([&] { return publish_revocation(options); })
-  .and_then([&] { return FleetDirectory::open(options.fleet_directory); })
-  .and_then([&](const FleetDirectory& fleet) { return fleet.check_serials_are_distinct(options.names); });
+  return sign_revocation(options).and_then(
+      [&] { return publish_revocation(options, options.names); });
 }
 
 Result<void> run_list(const FleetOptions& options) {
@@ -119,7 +118,8 @@ void add_revoke_command(CLI::App& fleet) {
       options, run_revoke);
   command.add_option("NAME", options->names, "Device names")->required();
   command.add_flag("--unknown", options->allows_unknown_names,
-                   "Also accept names that neither the fleet directory nor the pool knows, such as those enrolled after a backup");
+                   "Also accept names that neither the fleet directory nor the pool knows, such as "
+                   "those enrolled after a backup");
   add_publication_flag(command, *options);
 }
 
@@ -139,11 +139,17 @@ Result<FleetDirectory> open_fleet(const RevocationOptions& options,
                             names);
 }
 
-Result<void> publish_revocation(const RevocationOptions& options) {
-  if (options.skips_publication) return {};
-  return deliver_revocation(options.fleet_directory, options.is_json).and_then([&] {
-    return verify_revocations(options.fleet_directory);
-  });
+Result<void> publish_revocation(const RevocationOptions& options,
+                                std::span<const std::string> names) {
+  const std::string& directory = options.fleet_directory;
+  const Result<void> published = options.skips_publication
+                                     ? Result<void>()
+                                     : deliver_revocation(directory, options.is_json).and_then([&] {
+                                         return verify_revocations(directory);
+                                       });
+  return published.and_then([&] { return FleetDirectory::open(directory); })
+      .and_then(
+          [&](const FleetDirectory& fleet) { return fleet.check_serials_are_distinct(names); });
 }
 
 void add_fleet_command(CLI::App& app) {

@@ -26,8 +26,10 @@ void add_publication_flag(CLI::App& command, RevocationOptions& options);
 [[nodiscard]] Result<FleetDirectory> open_fleet(const RevocationOptions& options,
                                                 std::span<const std::string> names,
                                                 bool is_revocation);
-/// Gives the pool the map that was just signed, unless `--no-publish` was given.
-[[nodiscard]] Result<void> publish_revocation(const RevocationOptions& options);
+/// Gives the pool the map that was just signed, unless `--no-publish` was given. Fails if the
+/// revocation of `names` is unconfirmed, or applies to another device too.
+[[nodiscard]] Result<void> publish_revocation(const RevocationOptions& options,
+                                              std::span<const std::string> names);
 
 /// Adds a subcommand with `--fleet-dir` and `--json`. `Options` derives from `FleetOptions`.
 template <typename Options, typename Action>

@@ -84,7 +84,8 @@ void print_enrollment(const EnrollOptions& options, const std::vector<std::strin
                summary);
 }
 
-Result<void> issue_certificates(const EnrollOptions& options) {
+/// Returns the enrolled names.
+Result<std::vector<std::string>> issue_certificates(const EnrollOptions& options) {
   const auto enrollments = collect_enrollments(options);
   if (!enrollments) return tl::unexpected(enrollments.error());
   ExistingNamePolicy policy = ExistingNamePolicy::kFail;
@@ -99,12 +100,14 @@ Result<void> issue_certificates(const EnrollOptions& options) {
   return fleet->enroll_devices(*enrollments, policy, random).map([&](const auto& enrolled_names) {
     print_enrollment(options, enrolled_names, *enrollments,
                      fleet->get_authority().get_pool_map()->get_epoch());
+    return enrolled_names;
   });
 }
 
 Result<void> run_enroll(const EnrollOptions& options) {
-  return issue_certificates(options).and_then(
-      [&] { return options.is_replacement ? publish_revocation(options) : Result<void>(); });
+  return issue_certificates(options).and_then([&](const auto& names) {
+    return options.is_replacement ? publish_revocation(options, names) : Result<void>();
+  });
 }
 
 void add_enroll_command(CLI::App& fleet) {

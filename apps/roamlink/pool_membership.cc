@@ -251,7 +251,8 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
   std::vector<std::string> retained_names;
   const auto remove_servers = [&](const FleetAuthority& authority, PoolMapContents& contents) {
     return mark_servers_removed(membership.servers, state, contents).map([&] {
-      start_generation_if_rebuilt(authority.get_pool_map()->get_contents(), read_unix_time_ms(), contents);
+      start_generation_if_rebuilt(authority.get_pool_map()->get_contents(), read_unix_time_ms(),
+                                  contents);
       for (const ServerInfo& server : contents.servers) {
         if (server.state == ServerState::kActive &&
             authority.get_pool_map()->find_server(server.id)->state == ServerState::kLeaving) {
@@ -272,7 +273,8 @@ Result<void> run_pool_remove(const PoolOptions& options, const MembershipOptions
 }
 
 Result<void> run_pool_finish(const PoolOptions& options, const MembershipOptions& membership) {
-  if (Result<void> result = recover_fleet_directory(options.fleet_directory); !result) return result;
+  if (Result<void> result = recover_fleet_directory(options.fleet_directory); !result)
+    return result;
   const Result<FleetAuthority> authority = load_fleet_authority(options.fleet_directory);
   if (!authority) return tl::unexpected(authority.error());
   ExpectedChange change;

@@ -34,7 +34,8 @@ Result<MapDelivery> deliver_verified_map(const std::string& fleet_directory) {
 }
 
 Result<void> run_pool_publish(const PoolOptions& options, bool restores_tombstones) {
-  if (Result<void> result = recover_fleet_directory(options.fleet_directory); !result) return result;
+  if (Result<void> result = recover_fleet_directory(options.fleet_directory); !result)
+    return result;
   const Result<MapDelivery> delivery = deliver_verified_map(options.fleet_directory);
   if (!delivery) return tl::unexpected(delivery.error());
   if (!delivery->unconfirmed_names.empty()) {
@@ -55,7 +56,8 @@ Result<void> run_pool_publish(const PoolOptions& options, bool restores_tombston
 
 using PoolMaps = std::vector<std::shared_ptr<const PoolMap>>;
 
-Result<PoolMaps> decode_maps(const FleetAuthority& authority, const std::vector<Bytes>& encoded_maps) {
+Result<PoolMaps> decode_maps(const FleetAuthority& authority,
+                             const std::vector<Bytes>& encoded_maps) {
   PoolMaps maps;
   for (const Bytes& encoded : encoded_maps) {
     const auto map = PoolMap::decode(encoded, authority.get_authority_key());
@@ -68,7 +70,8 @@ Result<PoolMaps> decode_maps(const FleetAuthority& authority, const std::vector<
 Result<PoolMaps> download_maps(const FleetAuthority& authority, std::span<const ServerInfo> servers,
                                bool selects_other_maps = false) {
   if (servers.empty()) return {};
-  return download_pool_maps(get_operator_identity(authority), servers, kQueryTimeout, selects_other_maps)
+  return download_pool_maps(get_operator_identity(authority), servers, kQueryTimeout,
+                            selects_other_maps)
       .and_then([&](const auto& encoded_maps) { return decode_maps(authority, encoded_maps); });
 }
 
@@ -107,18 +110,22 @@ std::size_t count_continued_maps(const PoolMap& map, const PoolMaps& maps) {
 /// `maps`. That is never a list of an earlier generation, or one from which the list of `own_map`
 /// results. Among equals it prefers `own_map` if a server has it, so that a repeated selection does
 /// not alternate, and otherwise the highest epoch in `maps`.
-std::shared_ptr<const PoolMap> select_base_map(const std::shared_ptr<const PoolMap>& own_map, const PoolMaps& maps) {
+std::shared_ptr<const PoolMap> select_base_map(const std::shared_ptr<const PoolMap>& own_map,
+                                               const PoolMaps& maps) {
   std::shared_ptr<const PoolMap> selected = own_map;
-  std::tuple selected_rank(own_map->get_contents().generation, count_continued_maps(*own_map, maps), false, std::uint64_t{0});
+  std::tuple selected_rank(own_map->get_contents().generation, count_continued_maps(*own_map, maps),
+                           false, std::uint64_t{0});
   std::set<std::uint64_t> fingerprints;
   for (const auto& map : maps) {
     if (!fingerprints.insert(map->get_fingerprint()).second) continue;
     const bool is_own_map = map->get_fingerprint() == own_map->get_fingerprint();
     const std::uint64_t generation = map->get_contents().generation;
-    if (!is_own_map && generation <= own_map->get_contents().generation && own_map->continues_servers_of(*map)) {
+    if (!is_own_map && generation <= own_map->get_contents().generation &&
+        own_map->continues_servers_of(*map)) {
       continue;
     }
-    const std::tuple rank(generation, count_continued_maps(*map, maps), is_own_map, map->get_epoch());
+    const std::tuple rank(generation, count_continued_maps(*map, maps), is_own_map,
+                          map->get_epoch());
     if (rank <= selected_rank) continue;
     selected = map;
     selected_rank = rank;
@@ -141,30 +148,36 @@ std::vector<ServerInfo> list_distinct_servers(const PoolMaps& maps) {
 
 /// Fails if `base_map` would undo a change of the directory's placement that may be in effect: the
 /// servers that did not answer could then be a pool of their own.
-Result<void> check_own_change_is_rejected(const FleetAuthority& authority, const PoolMap& base_map) {
+Result<void> check_own_change_is_rejected(const FleetAuthority& authority,
+                                          const PoolMap& base_map) {
   const PoolMapContents& own = authority.get_pool_map()->get_contents();
   if (base_map.get_contents().generation > own.generation ||
       find_ancestry(base_map.get_contents(), own) != Ancestry::kDiverged) {
     return {};
   }
   std::vector<ServerInfo> servers = list_distinct_servers({authority.get_pool_map()});
-  std::erase_if(servers, [](const ServerInfo& server) { return server.state == ServerState::kLost; });
+  std::erase_if(servers,
+                [](const ServerInfo& server) { return server.state == ServerState::kLost; });
   return download_maps(authority, servers).and_then([&](const PoolMaps& maps) -> Result<void> {
     if (2 * maps.size() > servers.size()) return {};
     return make_error(
         ErrorCode::kUnavailable,
-        fmt::format("the servers that answered have a change of servers that conflicts with the fleet "
-                    "directory's, and only {} of its {} servers answered, so nothing was changed; run this "
-                    "command when a majority is reachable, or, if they are gone for good, on a backup "
-                    "from before the directory's change", maps.size(), servers.size()));
+        fmt::format(
+            "the servers that answered have a change of servers that conflicts with the fleet "
+            "directory's, and only {} of its {} servers answered, so nothing was changed; run this "
+            "command when a majority is reachable, or, if they are gone for good, on a backup "
+            "from before the directory's change",
+            maps.size(), servers.size()));
   });
 }
 
 /// Returns the map whose servers the merged map takes. Appends all that it downloads to `maps`.
-Result<std::shared_ptr<const PoolMap>> resolve_server_list(const FleetAuthority& authority, PoolMaps& maps) {
+Result<std::shared_ptr<const PoolMap>> resolve_server_list(const FleetAuthority& authority,
+                                                           PoolMaps& maps) {
   const std::shared_ptr<const PoolMap>& own_map = authority.get_pool_map();
   std::shared_ptr<const PoolMap> base_map = select_base_map(own_map, maps);
-  if (base_map->continues_servers_of(*own_map) && count_continued_maps(*base_map, maps) == maps.size()) {
+  if (base_map->continues_servers_of(*own_map) &&
+      count_continued_maps(*base_map, maps) == maps.size()) {
     return base_map;
   }
   // The server lists conflict, so the servers of all of them count.
@@ -178,7 +191,8 @@ Result<std::shared_ptr<const PoolMap>> resolve_server_list(const FleetAuthority&
 }
 
 /// Signs a map with the servers that `resolve_server_list` selects and with every known revocation.
-Result<void> sign_merged_map(const PoolOptions& options, const std::vector<std::string>& server_addresses) {
+Result<void> sign_merged_map(const PoolOptions& options,
+                             const std::vector<std::string>& server_addresses) {
   Result<FleetDirectory> fleet = FleetDirectory::open(options.fleet_directory);
   if (!fleet) return tl::unexpected(fleet.error());
   const FleetAuthority& authority = fleet->get_authority();
@@ -199,7 +213,8 @@ Result<void> sign_merged_map(const PoolOptions& options, const std::vector<std::
     return map->get_fingerprint() == own_map.get_fingerprint() || own_map.is_successor_of(*map);
   });
   // The servers that adopted a conflicting map may be gone, but their peers keep it.
-  const Result<PoolMaps> other_maps = download_maps(authority, list_distinct_servers(*maps), /*selects_other_maps=*/true);
+  const Result<PoolMaps> other_maps =
+      download_maps(authority, list_distinct_servers(*maps), /*selects_other_maps=*/true);
   if (!other_maps) return tl::unexpected(other_maps.error());
   maps->insert(maps->end(), other_maps->begin(), other_maps->end());
   contents.revocations = own_map.get_revocations();
@@ -247,7 +262,8 @@ Result<void> check_server_lists_agree(const PoolOptions& options) {
                   fmt::join(names, ", "), pool->map->get_epoch(), advice));
 }
 
-Result<void> run_pool_sync(const PoolOptions& options, const std::vector<std::string>& server_addresses) {
+Result<void> run_pool_sync(const PoolOptions& options,
+                           const std::vector<std::string>& server_addresses) {
   return sign_merged_map(options, server_addresses).and_then([&] {
     // The merged map is published even if a server did not list its certificates.
     const Result<void> imported = import_pool_certificates(options.fleet_directory);
@@ -255,7 +271,9 @@ Result<void> run_pool_sync(const PoolOptions& options, const std::vector<std::st
     if (!published && published.error().code == ErrorCode::kAlreadyExists) {
       if (Result<void> result = check_server_lists_agree(options); !result) return result;
     }
-    return published.and_then([&] { return imported; }).and_then([&] { return FleetDirectory::open(options.fleet_directory); }).and_then([](const FleetDirectory& fleet) { return fleet.check_serials_are_distinct(); });
+    return published.and_then([&] { return imported; })
+        .and_then([&] { return FleetDirectory::open(options.fleet_directory); })
+        .and_then([](const FleetDirectory& fleet) { return fleet.check_serials_are_distinct(); });
   });
 }
 

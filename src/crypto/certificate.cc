@@ -101,10 +101,9 @@ DeviceId compute_device_id(std::string_view name) {
 }
 
 void encode_certificate(const Certificate& certificate, ByteWriter& writer) {
-  const bool has_attributes = certificate.allows_emergency ||
-                              !certificate.replaced_serials.empty() ||
- certificate.last_revocation_time_ms != 0 ||
-                              !certificate.unknown_attributes.empty();
+  const bool has_attributes =
+      certificate.allows_emergency || !certificate.replaced_serials.empty() ||
+      certificate.last_revocation_time_ms != 0 || !certificate.unknown_attributes.empty();
   writer.write(has_attributes ? kVersionWithAttributes : kVersionWithoutAttributes);
   writer.write(certificate.role);
   writer.write(certificate.serial);

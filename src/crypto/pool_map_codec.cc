@@ -20,7 +20,8 @@ constexpr std::uint8_t kDeltaMarker = 0;
 constexpr std::size_t kMaxHostSize = 253;  // RFC 1035.
 constexpr std::size_t kMaxHeaderSize = 32;
 constexpr std::size_t kMaxEncodedServerSize = 600;
-constexpr std::size_t kMaxEncodedRevocationSize = sizeof(std::uint32_t) + kEncodedNameRevocationSize;
+constexpr std::size_t kMaxEncodedRevocationSize =
+    sizeof(std::uint32_t) + kEncodedNameRevocationSize;
 static_assert(kMaxHeaderSize + kMaxServerCount * kMaxEncodedServerSize +
                   kMaxRevokedSerialCount * kMaxEncodedRevocationSize + kMaxPoolMapExtensionSize +
                   sizeof(Signature) <=
@@ -136,10 +137,13 @@ PoolMapContents decode_fields(std::uint8_t version, ByteReader& reader) {
 }
 
 /// The result is in ascending order, and may have two entries for one name.
-RevocationSet compute_symmetric_difference(const RevocationSet& first, const RevocationSet& second) {
+RevocationSet compute_symmetric_difference(const RevocationSet& first,
+                                           const RevocationSet& second) {
   RevocationSet difference;
-  std::ranges::set_symmetric_difference(first.serials, second.serials, std::back_inserter(difference.serials));
-  std::ranges::set_symmetric_difference(first.names, second.names, std::back_inserter(difference.names));
+  std::ranges::set_symmetric_difference(first.serials, second.serials,
+                                        std::back_inserter(difference.serials));
+  std::ranges::set_symmetric_difference(first.names, second.names,
+                                        std::back_inserter(difference.names));
   return difference;
 }
 
@@ -159,9 +163,10 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
                                   kMaxRevokedSerialCount, revocation_count));
   }
   if (std::ranges::adjacent_find(servers, std::greater_equal(), &ServerInfo::id) != servers.end() ||
-      servers.back().id >= contents.next_server_id ||
-      !contents.revocations.is_valid()) {
-    return make_invalid_error("server ids and revocations must be strictly ascending, and revocation times must have 1 to 48 bits");
+      servers.back().id >= contents.next_server_id || !contents.revocations.is_valid()) {
+    return make_invalid_error(
+        "server ids and revocations must be strictly ascending, and revocation times must have 1 "
+        "to 48 bits");
   }
   if (contents.extension_fields.size() > kMaxPoolMapExtensionSize) {
     return make_invalid_error("the extension fields exceed {} bytes", kMaxPoolMapExtensionSize);
@@ -196,8 +201,7 @@ Result<void> validate_address_families(const ServerInfo& server,
 
 Bytes encode_pool_map_contents(const PoolMapContents& contents) {
   Bytes encoded(kMaxHeaderSize + contents.servers.size() * kMaxEncodedServerSize +
-                get_max_encoded_size(contents.revocations) +
-                contents.extension_fields.size());
+                get_max_encoded_size(contents.revocations) + contents.extension_fields.size());
   ByteWriter writer(encoded);
   // A map that is restored from a delta must have the encoding that was signed.
   const bool is_first_version = contents.revocations.names.empty() && contents.generation == 0;
@@ -231,8 +235,11 @@ Result<PoolMapContents> decode_pool_map_contents(ByteView encoded) {
 }
 
 Bytes encode_pool_map_delta(const PoolMapContents& base, const PoolMapContents& contents) {
-  PoolMapContents changes{.epoch = contents.epoch, .next_server_id = contents.next_server_id,
- .revocations = compute_symmetric_difference(base.revocations, contents.revocations), .generation = contents.generation};
+  PoolMapContents changes{
+      .epoch = contents.epoch,
+      .next_server_id = contents.next_server_id,
+      .revocations = compute_symmetric_difference(base.revocations, contents.revocations),
+      .generation = contents.generation};
   std::ranges::copy_if(
       contents.servers, std::back_inserter(changes.servers),
       [&](const ServerInfo& server) { return std::ranges::count(base.servers, server) == 0; });
@@ -265,12 +272,15 @@ std::optional<PoolMapContents> apply_pool_map_delta(const PoolMapContents& base,
   const auto version = reader.read<std::uint8_t>();
   if (!is_known_version(version)) return std::nullopt;
   PoolMapContents changes = decode_fields(version, reader);
-  if (!reader.is_valid() || !std::ranges::is_sorted(changes.revocations.serials) || !std::ranges::is_sorted(changes.revocations.names)) return std::nullopt;
+  if (!reader.is_valid() || !std::ranges::is_sorted(changes.revocations.serials) ||
+      !std::ranges::is_sorted(changes.revocations.names))
+    return std::nullopt;
 
   PoolMapContents contents{
       .epoch = changes.epoch,
       .next_server_id = changes.next_server_id,
- .revocations = compute_symmetric_difference(base.revocations, changes.revocations), .generation = changes.generation,
+      .revocations = compute_symmetric_difference(base.revocations, changes.revocations),
+      .generation = changes.generation,
       .extension_fields = has_same_extensions ? base.extension_fields : changes.extension_fields};
   for (const ServerInfo& server : changes.servers) servers[server.id] = server;
   for (auto& [id, server] : servers) contents.servers.push_back(std::move(server));

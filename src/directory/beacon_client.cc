@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <iterator>
+#include <ranges>
 
 #include "base/random.h"
 
@@ -182,8 +184,14 @@ void BeaconClient::send_beacon(const Route& route, Beacon beacon, TimePoint now)
   const PoolMap& map = context_.get_pool_map();
   beacon.pool_map_epoch = map.get_epoch();
   if (map.get_epoch() > 1) beacon.map_fingerprint = map.get_fingerprint();
-  if (const PoolMap* other = map.get_other_map()) {
-    beacon.other_map_fingerprint = other->get_fingerprint();
+  std::ranges::copy(std::views::keys(map.get_other_maps()),
+                    std::back_inserter(beacon.other_map_fingerprints));
+  if (auto& fingerprints = beacon.other_map_fingerprints;
+      fingerprints.size() > kMaxAnnouncedMapCount) {
+    // Successive beacons name all of them.
+    const auto offset = static_cast<std::ptrdiff_t>(beacon.nonce % fingerprints.size());
+    std::ranges::rotate(fingerprints, fingerprints.begin() + offset);
+    fingerprints.resize(kMaxAnnouncedMapCount);
   }
   beacon.certificate = context_.get_encoded_certificate();
   context_.send_local_message(route, beacon);

@@ -127,7 +127,8 @@ std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identi
   }
   if (has_stored_state && !newest_map && !revocations) return map->with_lost_revocations(true);
   if (revocations) map = PoolMap::merge_revocations(map, *revocations);
-  if (has_stored_state || legacy_map || !map->get_revocations().is_empty()) store_map(*map, key, cache);
+  if (has_stored_state || legacy_map || !map->get_revocations().is_empty())
+    store_map(*map, key, cache);
   return map;
 }
 
@@ -143,10 +144,11 @@ std::shared_ptr<const PoolMap> merge_device_pool_map(const std::shared_ptr<const
                                                      bool is_from_server,
                                                      const DeviceIdentity& identity,
                                                      StateCache& cache) {
-  const bool is_adopted = is_from_server
-                              ? offered->get_fingerprint() != current->get_fingerprint() &&
-                                    !current->is_successor_of(*offered)
-                              : offered->is_successor_of(*current) || offered->get_contents().generation > current->get_contents().generation;
+  const bool is_adopted =
+      is_from_server ? offered->get_fingerprint() != current->get_fingerprint() &&
+                           !current->is_successor_of(*offered)
+                     : offered->is_successor_of(*current) ||
+                           offered->get_contents().generation > current->get_contents().generation;
   std::shared_ptr<const PoolMap> map = is_adopted ? PoolMap::merge_revocations(offered, *current)
                                                   : merge_other_map(current, *offered);
   if (map == current) return map;

@@ -63,14 +63,13 @@ class DirectoryClient::Implementation {
   void handle_neighbor_maps(const Route& route, const Beacon& beacon, TimePoint now) {
     // A map of a lower epoch usually precedes the own. If it does not, the neighbor finds that out,
     // and then announces both.
-    if (beacon.other_map_fingerprint != 0 ||
+    if (!beacon.other_map_fingerprints.empty() ||
         beacon.pool_map_epoch == context_.get_pool_map().get_epoch()) {
-      for (const std::uint64_t fingerprint :
-           {beacon.map_fingerprint, beacon.other_map_fingerprint}) {
-        if (registry_.is_unknown_map(fingerprint)) {
-          map_exchange_.handle_unknown_map(route, beacon, fingerprint, now);
-        }
-      }
+      std::vector<std::uint64_t> fingerprints = beacon.other_map_fingerprints;
+      fingerprints.insert(fingerprints.begin(), beacon.map_fingerprint);
+      std::erase_if(fingerprints,
+                    [&](std::uint64_t each) { return !registry_.is_unknown_map(each); });
+      map_exchange_.handle_unknown_maps(route, std::move(fingerprints), now);
     }
     map_exchange_.handle_neighbor_epoch(route, beacon.pool_map_epoch, now);
   }

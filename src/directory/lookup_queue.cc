@@ -87,11 +87,14 @@ void LookupQueue::handle_reply(Lookup& lookup, const RegistryReply& reply, Reque
   lookup.retry = {.is_lookup = true, .attempts = std::move(lookup.retry.attempts)};
   if (has_record) return finish_waiters(lookup, answered_waiters.size(), record);
   const bool is_peer_revoked = reply.status == kPeerRevoked;
-  finish_waiters(lookup, answered_waiters.size(),
-                 make_error(ErrorCode::kNotFound,
-                            is_peer_revoked ? kPeerRevokedMessage
-                                            : "the peer has never registered, or it was revoked"),
-                 is_peer_revoked);
+  // A single server cannot tell that it has lost records, or that its state directory is old.
+  const char* const absence_message = reply.is_unreplicated
+                                          ? "the pool's only server has no valid record of the peer"
+                                          : "the peer has never registered, or it was revoked";
+  finish_waiters(
+      lookup, answered_waiters.size(),
+      make_error(ErrorCode::kNotFound, is_peer_revoked ? kPeerRevokedMessage : absence_message),
+      is_peer_revoked);
 }
 
 bool LookupQueue::accept_certificate(DeviceId peer, const RegistryReply& reply) {

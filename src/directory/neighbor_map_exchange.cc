@@ -23,16 +23,20 @@ NeighborMapExchange::NeighborMapExchange(DirectoryContext& context)
 
 void NeighborMapExchange::handle_neighbor_epoch(const Route& route, std::uint64_t epoch,
                                                 TimePoint now) {
-  if (epoch > context_.get_pool_map().get_epoch() && !was_downloaded(route, epoch)) add_source({route, epoch}, now);
+  if (epoch > context_.get_pool_map().get_epoch() && !was_downloaded(route, epoch))
+    add_source({route, epoch}, now);
 }
 
 void NeighborMapExchange::handle_unknown_maps(const Route& route,
-                                              std::vector<std::uint64_t> fingerprints, TimePoint now) {
+                                              std::vector<std::uint64_t> fingerprints,
+                                              TimePoint now) {
   std::erase_if(fingerprints, [&](std::uint64_t each) { return was_downloaded(route, each); });
-  if (!fingerprints.empty()) add_source({.route = route, .fingerprints = std::move(fingerprints)}, now);
+  if (!fingerprints.empty())
+    add_source({.route = route, .fingerprints = std::move(fingerprints)}, now);
 }
 
-bool NeighborMapExchange::was_downloaded(const Route& route, std::uint64_t epoch_or_fingerprint) const {
+bool NeighborMapExchange::was_downloaded(const Route& route,
+                                         std::uint64_t epoch_or_fingerprint) const {
   return std::ranges::count(completed_downloads_, std::pair(route, epoch_or_fingerprint)) > 0;
 }
 
@@ -78,14 +82,17 @@ void NeighborMapExchange::handle_request(const Route& route, const PoolMapReques
   const auto other = own_map.get_other_maps().find(request.range.base_fingerprint);
   const PoolMap& pool_map = other != own_map.get_other_maps().end() ? *other->second : own_map;
   context_.send_local_message(
-      route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.range), pool_map.get_fingerprint()});
+      route, PoolMapResponse{pool_map.get_epoch(), get_pool_map_chunk(pool_map, request.range),
+                             pool_map.get_fingerprint()});
 }
 
 std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
                                                           const PoolMapResponse& response,
                                                           TimePoint now) {
   const auto source = std::ranges::find(sources_, route, &Source::route);
-  if (source == sources_.end() || (!source->fingerprints.empty() && source->fingerprints.front() != response.fingerprint) || !source->download.add_chunk(response.epoch, response.chunk)) {
+  if (source == sources_.end() ||
+      (!source->fingerprints.empty() && source->fingerprints.front() != response.fingerprint) ||
+      !source->download.add_chunk(response.epoch, response.chunk)) {
     return std::nullopt;
   }
   source->unanswered_count = 0;
@@ -98,7 +105,8 @@ std::optional<Bytes> NeighborMapExchange::handle_response(const Route& route,
     if (completed_downloads_.size() == kMaxCompletedDownloadCount) {
       completed_downloads_.erase(completed_downloads_.begin());
     }
-    completed_downloads_.emplace_back(route, has_fingerprint ? response.fingerprint : response.epoch);
+    completed_downloads_.emplace_back(route,
+                                      has_fingerprint ? response.fingerprint : response.epoch);
     if (has_turn) turn_end_ = now;
   } else if (has_turn) {
     send_request(now);
@@ -111,7 +119,9 @@ void NeighborMapExchange::advance(TimePoint now) {
   const auto is_finished = [&](const Source& source) {
     const PoolMap& map = context_.get_pool_map();
     return source.unanswered_count >= kMaxAttemptCount ||
-           (source.epoch <= map.get_epoch() && std::ranges::all_of(source.fingerprints, [&](std::uint64_t each) { return map.has_fingerprint(each); }));
+           (source.epoch <= map.get_epoch() &&
+            std::ranges::all_of(source.fingerprints,
+                                [&](std::uint64_t each) { return map.has_fingerprint(each); }));
   };
   if (now < turn_end_ && !is_finished(sources_.front())) return send_request(now);
   std::ranges::rotate(sources_, sources_.begin() + 1);

@@ -20,7 +20,8 @@ class NeighborMapExchange {
   /// Makes the neighbor at `route` a source if it has a newer map.
   void handle_neighbor_epoch(const Route& route, std::uint64_t epoch, TimePoint now);
   /// Makes it a source of the maps with `fingerprints`, which it has announced.
-  void handle_unknown_maps(const Route& route, std::vector<std::uint64_t> fingerprints, TimePoint now);
+  void handle_unknown_maps(const Route& route, std::vector<std::uint64_t> fingerprints,
+                           TimePoint now);
   void handle_request(const Route& route, const PoolMapRequest& request, TimePoint now);
   /// Returns the encoded map, unverified, when it is complete.
   [[nodiscard]] std::optional<Bytes> handle_response(const Route& route,

@@ -131,7 +131,7 @@ void Device::handle_clock_discontinuity(TimePoint now) {
 void Device::close_revoked_connections(TimePoint now) {
   update_connections([&](Connection& connection) {
     const std::optional<std::uint32_t> serial = connection.get_peer_serial();
-    if (serial && directory_.get_pool_map().is_revoked(*serial)) {
+    if (serial && peers_.is_revoked(connection.get_peer(), *serial)) {
       connection.handle_revocation(now);
     }
   });

@@ -238,8 +238,9 @@ void GroupSession::decline_for(Duration duration, TimePoint now) {
 
 void GroupSession::check_revocation(TimePoint now) {
   const DirectoryClient& directory = context_.connections.paths.directory;
-  if (directory.is_revoked() ||
-      (owner_serial_ && definition_.owner && context_.connections.peers.is_revoked(compute_device_id(*definition_.owner), *owner_serial_))) {
+  if (directory.is_revoked() || (owner_serial_ && definition_.owner &&
+                                 context_.connections.peers.is_revoked(
+                                     compute_device_id(*definition_.owner), *owner_serial_))) {
     close(CloseReason::kRevoked, now);
   }
 }

@@ -51,7 +51,9 @@ std::optional<Certificate> PeerDirectory::load_certificate(DeviceId peer) {
 bool PeerDirectory::is_revoked(DeviceId peer, std::uint32_t serial) const {
   const RevocationSet& revocations = directory_.get_pool_map().get_revocations();
   const auto entry = revocation_times_ms_.find(serial);
-  return revocations.has_serial(serial) || (entry != revocation_times_ms_.end() && entry->second < revocations.get_revocation_time_ms(peer));
+  return revocations.has_serial(serial) ||
+         (entry != revocation_times_ms_.end() &&
+          entry->second < revocations.get_revocation_time_ms(peer));
 }
 
 bool PeerDirectory::is_revoked(DeviceId peer) const {

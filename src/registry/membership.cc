@@ -140,7 +140,8 @@ Result<void> mark_servers_removed(std::span<const std::string> names, ServerStat
 
 void start_generation_if_rebuilt(const PoolMapContents& previous, std::uint64_t unix_time_ms,
                                  PoolMapContents& contents) {
-  if (std::ranges::none_of(previous.servers, has_records) || std::ranges::any_of(contents.servers, has_records)) {
+  if (std::ranges::none_of(previous.servers, has_records) ||
+      std::ranges::any_of(contents.servers, has_records)) {
     return;
   }
   contents.epoch = std::max(contents.epoch + kMinRebuildEpochIncrement, unix_time_ms);

@@ -65,7 +65,8 @@ bool PoolView::add_other_map(const PoolMap& map) {
 
 std::uint64_t PoolView::get_other_maps_fingerprint() const {
   std::uint64_t result = 0;
-  for (const std::uint64_t fingerprint : std::views::keys(map_->get_other_maps())) result ^= fingerprint;
+  for (const std::uint64_t fingerprint : std::views::keys(map_->get_other_maps()))
+    result ^= fingerprint;
   return result;
 }
 

@@ -56,9 +56,10 @@ Beacon decode_beacon(ByteReader& reader, std::uint8_t wire_version) {
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     const auto fingerprint = ByteReader(value).read<std::uint64_t>();
     if (type == kMapFingerprintFieldType) beacon.map_fingerprint = fingerprint;
-    if (type == kOtherMapFingerprintFieldType && beacon.other_map_fingerprints.size() < kMaxAnnouncedMapCount) {
-beacon.other_map_fingerprints.push_back(fingerprint);
-}
+    if (type == kOtherMapFingerprintFieldType &&
+        beacon.other_map_fingerprints.size() < kMaxAnnouncedMapCount) {
+      beacon.other_map_fingerprints.push_back(fingerprint);
+    }
   });
   return beacon;
 }
@@ -84,7 +85,7 @@ void encode_local_message(const LocalMessage& message, ByteWriter& writer) {
                         [&](const PoolMapResponse& response) {
                           writer.write_varint(response.epoch);
                           encode_pool_map_chunk(response.chunk, writer);
-writer.write(response.fingerprint);
+                          writer.write(response.fingerprint);
                         }},
              message);
 }
@@ -102,7 +103,8 @@ std::optional<LocalMessage> decode_local_message(ByteView datagram) {
   } else if (type == kPoolMapRequest) {
     message = PoolMapRequest{decode_pool_map_range(reader)};
   } else if (type == kPoolMapResponse) {
-    message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader), reader.read<std::uint64_t>()};
+    message = PoolMapResponse{reader.read_varint(), decode_pool_map_chunk(reader),
+                              reader.read<std::uint64_t>()};
   }
   skip_extension_fields(reader);
   if (!reader.is_complete()) message.reset();

@@ -80,7 +80,8 @@ TEST_F(CertificateTest, HoldsReplacedSerialsBesideEmergencyPermission) {
 
   alice.replaced_serials.clear();
   alice.last_revocation_time_ms = 0;
-  for (const Bytes& attributes : {Bytes{2, 0}, Bytes{2, 3, 0, 0, 1}, Bytes{3, 1, 1}, Bytes{3, 6, 0, 0, 0, 0, 0, 0}}) {
+  for (const Bytes& attributes :
+       {Bytes{2, 0}, Bytes{2, 3, 0, 0, 1}, Bytes{3, 1, 1}, Bytes{3, 6, 0, 0, 0, 0, 0, 0}}) {
     alice.unknown_attributes = attributes;
     EXPECT_FALSE(decode_certificate(encode_certificate(alice)));
   }

@@ -49,7 +49,8 @@ TEST_F(RevocationSetTest, NameRevokesEarlierCertificatesOfAnyCopyAndNoLaterOne) 
 
 TEST_F(RevocationSetTest, NameDoesNotRevokeServerOfThatName) {
   ASSERT_THAT(fleet.add_revocations({.names = {{compute_device_id("server0"), 1}}}), IsOk());
-  EXPECT_FALSE(fleet.get_pool_map()->is_revoked(fleet.get_server_identity(ServerId{0}).certificate));
+  EXPECT_FALSE(
+      fleet.get_pool_map()->is_revoked(fleet.get_server_identity(ServerId{0}).certificate));
 }
 
 TEST_F(RevocationSetTest, MapsMergeToTheirUnionInAnyOrderAndTheSignedOnesCarryIt) {
@@ -93,13 +94,17 @@ TEST_F(RevocationSetTest, DeltaRestoresEveryMapAcrossBothFormatVersions) {
     const std::shared_ptr<const PoolMap> base = fleet.get_pool_map();
     PoolMapContents contents = base->get_contents();
     if (step == 20) contents.generation = contents.epoch + 1;
-    ASSERT_THAT(step == 20 ? fleet.publish_pool_map(contents) : fleet.add_revocations(generate_revocations()), IsOk());
+    ASSERT_THAT(step == 20 ? fleet.publish_pool_map(contents)
+                           : fleet.add_revocations(generate_revocations()),
+                IsOk());
     source.set_map(fleet.get_pool_map());
     PoolMapDownload download;
-    const PoolMapChunk chunk = source.get_chunk(download.start_request({}, base.get()), /*splits_delta=*/true);
+    const PoolMapChunk chunk =
+        source.get_chunk(download.start_request({}, base.get()), /*splits_delta=*/true);
     EXPECT_LT(chunk.total_size, base->get_encoded().size());
     ASSERT_TRUE(download.add_chunk(fleet.get_pool_map()->get_epoch(), chunk));
-    const auto map = PoolMap::decode(download.take_encoded_map(base.get()).value(), fleet.get_authority_key());
+    const auto map =
+        PoolMap::decode(download.take_encoded_map(base.get()).value(), fleet.get_authority_key());
     ASSERT_THAT(map, IsOk());
     EXPECT_EQ((*map)->get_contents(), fleet.get_pool_map()->get_contents());
   }
@@ -112,8 +117,10 @@ TEST_F(RevocationSetTest, MapHoldsAtMost100000NamesBesideTheirSerials) {
     revocations.names.push_back({DeviceId{1 + index}, 1});
   }
   ASSERT_THAT(fleet.add_revocations(revocations), IsOk());
-  EXPECT_THAT(PoolMap::decode(fleet.get_pool_map()->get_encoded(), fleet.get_authority_key()), IsOk());
-  EXPECT_THAT(fleet.add_revocations({.names = {{DeviceId{0}, 1}}}), IsError(ErrorCode::kLimitExceeded, "at most 100000"));
+  EXPECT_THAT(PoolMap::decode(fleet.get_pool_map()->get_encoded(), fleet.get_authority_key()),
+              IsOk());
+  EXPECT_THAT(fleet.add_revocations({.names = {{DeviceId{0}, 1}}}),
+              IsError(ErrorCode::kLimitExceeded, "at most 100000"));
 }
 
 }  // namespace

@@ -98,10 +98,13 @@ TEST_F(FleetDirectoryTest, ReplacementNamesItsPredecessors) {
 }
 
 TEST_F(FleetDirectoryTest, UnknownRevokedNameReturnsOnlyByReplacement) {
-  EXPECT_THAT(FleetDirectory::open(path)->revoke_devices({{"bob"}}), IsError(ErrorCode::kNotFound, "--unknown"));
-  EXPECT_THAT(FleetDirectory::open(path)->revoke_devices({{"../bob"}}, /*allows_unknown_names=*/true),
-              IsError(ErrorCode::kInvalidArgument, "invalid device name"));
-  ASSERT_THAT(FleetDirectory::open(path)->revoke_devices({{"bob"}}, /*allows_unknown_names=*/true), IsOk());
+  EXPECT_THAT(FleetDirectory::open(path)->revoke_devices({{"bob"}}),
+              IsError(ErrorCode::kNotFound, "--unknown"));
+  EXPECT_THAT(
+      FleetDirectory::open(path)->revoke_devices({{"../bob"}}, /*allows_unknown_names=*/true),
+      IsError(ErrorCode::kInvalidArgument, "invalid device name"));
+  ASSERT_THAT(FleetDirectory::open(path)->revoke_devices({{"bob"}}, /*allows_unknown_names=*/true),
+              IsOk());
   EXPECT_THAT(enroll({{"bob"}}), IsError(ErrorCode::kAlreadyExists, "'bob'"));
   EXPECT_THAT(enroll({{"bob"}}, ExistingNamePolicy::kSkip).value(), testing::IsEmpty());
   ASSERT_THAT(enroll({{"bob"}}, ExistingNamePolicy::kReplace), IsOk());
@@ -111,7 +114,8 @@ TEST_F(FleetDirectoryTest, UnknownRevokedNameReturnsOnlyByReplacement) {
 TEST_F(FleetDirectoryTest, RevocationCoversReplacementThatWasSignedWithClockAhead) {
   FleetAuthority other_copy = load_fleet_authority(path).value();
   constexpr std::uint64_t kYear2200Ms = 7'258'118'400'000;
-  ASSERT_THAT(other_copy.add_revocations({.names = {{compute_device_id("alice"), kYear2200Ms}}}), IsOk());
+  ASSERT_THAT(other_copy.add_revocations({.names = {{compute_device_id("alice"), kYear2200Ms}}}),
+              IsOk());
   const Certificate replacement = other_copy.issue_device("alice", random).certificate;
   FleetDirectory fleet = FleetDirectory::open(path).value();
   ASSERT_THAT(fleet.import_certificates({&replacement, 1}), IsOk());

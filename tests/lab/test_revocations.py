@@ -112,6 +112,27 @@ def test_phone_passes_on_every_conflicting_map(lab):
     assert not can_call(lost_phones[0], "bob")
 
 
+def test_revocation_of_an_unknown_name_ends_its_call_without_servers(lab):
+    operator, _ = create_pool(lab)
+    operator.check_command("fleet", "enroll", "alice", "carol")
+    operator.create_backup()
+    operator.check_command("fleet", "enroll", "lost")
+    mesh = lab.add_mesh()
+    alice, carol, lost = (
+        operator.deploy_phone(name, mesh=mesh) for name in ("alice", "carol", "lost")
+    )
+    lost.start(wait_for="ready")
+    call = alice.start_command("call", "lost", "--silent")
+    call.wait_for_event("call_connected")
+    lost.process.pause()  # It would otherwise download the map and hang up.
+
+    operator.restore_backup()
+    operator.check_command("fleet", "revoke", "--unknown", "--no-publish", "lost")
+    shutil.copy(operator.fleet_directory / "pool-map", carol.state_directory)
+    carol.start(wait_for="ready")
+    assert call.wait_for_event("call_closed", timeout_s=60)["reason"] == "revoked"
+
+
 @pytest.mark.parametrize("is_in_place", [True, False])
 def test_revocation_after_restore_covers_predecessor_of_registered_phone(
     lab, tmp_path, is_in_place

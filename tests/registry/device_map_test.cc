@@ -127,14 +127,16 @@ TEST_F(DeviceMapTest, MigratesValuesOfReleaseWithOneOtherMap) {
   pool.start_device(reader);
   restart_with_only_pool_map_key();
   expect_revocations({50, 100, 201});
-  EXPECT_TRUE(reader.client->get_pool_map().has_fingerprint(backup.get_pool_map()->get_fingerprint()));
+  EXPECT_TRUE(
+      reader.client->get_pool_map().has_fingerprint(backup.get_pool_map()->get_fingerprint()));
 }
 
 TEST_F(DeviceMapTest, AdoptsNeighborsMapOfHigherGenerationAndKeepsRevocations) {
   revoke_serials(pool.fleet, {100});
   offer_map(pool.fleet);
   PoolMapContents contents = backup.get_pool_map()->get_contents();
-  ASSERT_THAT(add_pending_servers(backup, std::array{make_server_specs(4).back()}, contents), IsOk());
+  ASSERT_THAT(add_pending_servers(backup, std::array{make_server_specs(4).back()}, contents),
+              IsOk());
   const std::vector<std::string> names{"server0", "server1", "server2"};
   ASSERT_THAT(mark_servers_removed(names, ServerState::kLost, contents), IsOk());
   start_generation_if_rebuilt(backup.get_pool_map()->get_contents(), 1'800'000'000'000, contents);
@@ -150,7 +152,8 @@ TEST_F(DeviceMapTest, DeviceWithPoolKeysCannotRegisterAfterRevocationOfItsName) 
   ASSERT_NE(reader.client->get_pool_keys(), nullptr);
   // The device could otherwise stop by itself.
   pool.should_hold = [](const Packet& packet) {
-    return !packet.is_replication() && packet.destination >= kFirstDeviceNode && packet.payload.size() > 200;
+    return !packet.is_replication() && packet.destination >= kFirstDeviceNode &&
+           packet.payload.size() > 200;
   };
   ASSERT_THAT(pool.fleet.add_revocations({.names = {{reader.get_id(), 1}}}), IsOk());
   pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
@@ -431,7 +434,8 @@ TEST_P(ConflictingMapsTest, RevocationsSurviveRewriteOfLog) {
   PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
   constexpr std::size_t kAddedCount = 90'000;
   contents.revocations.serials.resize(GetParam() + kAddedCount);
-  std::iota(contents.revocations.serials.end() - kAddedCount, contents.revocations.serials.end(), 100'000);
+  std::iota(contents.revocations.serials.end() - kAddedCount, contents.revocations.serials.end(),
+            100'000);
   const MemoryRegistryStorage& disk = pool.get_server(third).disk;
   bool is_rewritten = false;
   for (int count = 0; count < 20 && !is_rewritten; ++count) {

@@ -184,10 +184,12 @@ std::uint32_t select_first_serial(std::span<const Enrollment> enrollments,
 }
 
 tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
-  return make_error(ErrorCode::kNotFound,
-                    fmt::format("device '{}' is not enrolled, so nothing was changed; 'roamlink "
-                                "fleet list' shows the enrolled names. If it was enrolled after this directory's backup, revoke it with 'roamlink fleet revoke --unknown'",
-                                name));
+  return make_error(
+      ErrorCode::kNotFound,
+      fmt::format("device '{}' is not enrolled, so nothing was changed; 'roamlink "
+                  "fleet list' shows the enrolled names. If it was enrolled after this directory's "
+                  "backup, revoke it with 'roamlink fleet revoke --unknown'",
+                  name));
 }
 
 }  // namespace
@@ -294,8 +296,7 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
   std::vector<Enrollment> selected;
   std::vector<std::string> names;
   for (const Enrollment& enrollment : enrollments) {
-    if (policy == ExistingNamePolicy::kSkip && is_known_name(enrollment.name))
-      continue;
+    if (policy == ExistingNamePolicy::kSkip && is_known_name(enrollment.name)) continue;
     selected.push_back(enrollment);
     names.push_back(enrollment.name);
   }
@@ -421,15 +422,17 @@ Result<void> FleetDirectory::complete_name_revocations() {
   return authority_.revoke_serials(serials).and_then([&] { return commit_map_change(*map); });
 }
 
-Result<void> FleetDirectory::check_serials_are_distinct(std::span<const std::string> revoked_names) const {
+Result<void> FleetDirectory::check_serials_are_distinct(
+    std::span<const std::string> revoked_names) const {
   const std::set<std::string> names = list_serial_collisions(
       certificates_, authority_.get_pool_map()->get_revocations(), revoked_names);
   if (names.empty()) return {};
-  return make_error(ErrorCode::kAlreadyExists,
-                    fmt::format("another copy of the fleet directory gave the serial of {} to another "
-                                "device, and the revocation of a serial applies to both; run "
-                                "'roamlink fleet enroll --replace' for each of these names",
-                                fmt::join(names, ", ")));
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      fmt::format("another copy of the fleet directory gave the serial of {} to another "
+                  "device, and the revocation of a serial applies to both; run "
+                  "'roamlink fleet enroll --replace' for each of these names",
+                  fmt::join(names, ", ")));
 }
 
 bool FleetDirectory::is_known_name(const std::string& name) const {
@@ -440,10 +443,11 @@ bool FleetDirectory::is_known_name(const std::string& name) const {
 
 Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
   const RevocationSet& current = authority_.get_pool_map()->get_revocations();
-  return authority_.add_revocations(plan_revocations(names, certificates_, current, read_unix_time_ms()))
+  return authority_
+      .add_revocations(plan_revocations(names, certificates_, current, read_unix_time_ms()))
       .map([&] {
-    for (const std::string& name : names) unverified_revocations_[name] = 0;
-  });
+        for (const std::string& name : names) unverified_revocations_[name] = 0;
+      });
 }
 
 Result<void> FleetDirectory::stage_revocations(std::span<const std::string> names) {
@@ -459,7 +463,8 @@ Result<void> FleetDirectory::stage_revocations(std::span<const std::string> name
 Result<void> FleetDirectory::mark_revocations_verified(std::set<std::string> names,
                                                        const PoolMap& verified_map) {
   certificates_.visit_certificates([&](const Certificate& certificate) {
-    if (authority_.get_pool_map()->is_revoked(certificate) && !verified_map.is_revoked(certificate.serial)) {
+    if (authority_.get_pool_map()->is_revoked(certificate) &&
+        !verified_map.is_revoked(certificate.serial)) {
       names.erase(certificate.name);
     }
   });
@@ -525,10 +530,9 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
       return make_error(ErrorCode::kInvalidArgument,
                         fmt::format("device name '{}' is given twice", name));
     }
-    if (is_replacement && !is_known_name(name))
-      return make_not_enrolled_error(name);
-    if (!is_replacement && (is_known_name(name) ||
-                            path_exists(get_device_directory(directory_, name)))) {
+    if (is_replacement && !is_known_name(name)) return make_not_enrolled_error(name);
+    if (!is_replacement &&
+        (is_known_name(name) || path_exists(get_device_directory(directory_, name)))) {
       return make_error(ErrorCode::kAlreadyExists,
                         fmt::format("device '{}' is already enrolled, so nothing was changed; use "
                                     "--skip-enrolled to keep it, or --replace for a new phone",
@@ -569,8 +573,7 @@ Result<void> FleetDirectory::stage_devices(std::span<const Enrollment> enrollmen
                                            RandomSource& random) {
   const fs::path staging_directory = directory_ / kStagingDirectoryName;
   if (auto result = create_private_directories(staging_directory); !result) return result;
-  const std::vector<std::uint32_t>& revoked =
-      authority_.get_pool_map()->get_revocations().serials;
+  const std::vector<std::uint32_t>& revoked = authority_.get_pool_map()->get_revocations().serials;
   absl::flat_hash_set<std::uint32_t> used_serials(revoked.begin(), revoked.end());
   for (const auto& [name, certificate] : certificates_.newest)
     used_serials.insert(certificate.serial);

@@ -66,7 +66,8 @@ class FleetDirectory {
   [[nodiscard]] Result<void> complete_name_revocations();
   /// Fails if a device has the serial of another, so that revoking that one revokes both. Unless
   /// `revoked_names` is empty, only the serials of those count.
-  [[nodiscard]] Result<void> check_serials_are_distinct(std::span<const std::string> revoked_names = {}) const;
+  [[nodiscard]] Result<void> check_serials_are_distinct(
+      std::span<const std::string> revoked_names = {}) const;
   /// Removes `names` from the `UnverifiedRevocations`, to which each revocation adds its name.
   /// A name stays if it has a revoked serial that `verified_map` does not revoke.
   [[nodiscard]] Result<void> mark_revocations_verified(std::set<std::string> names,

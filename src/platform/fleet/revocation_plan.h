@@ -28,9 +28,10 @@ namespace roamlink {
                                         const Certificate& certificate);
 
 /// Returns the names whose newest certificate has the serial of another name's certificate, and is
-/// not revoked by its own name. Unless `other_names` is empty, only the certificates of those count.
-[[nodiscard]] std::set<std::string> list_serial_collisions(const IssuedCertificates& issued,
-                                                           const RevocationSet& revocations,
-                                                           std::span<const std::string> other_names);
+/// not revoked by its own name. Unless `other_names` is empty, only the certificates of those
+/// count.
+[[nodiscard]] std::set<std::string> list_serial_collisions(
+    const IssuedCertificates& issued, const RevocationSet& revocations,
+    std::span<const std::string> other_names);
 
 }  // namespace roamlink

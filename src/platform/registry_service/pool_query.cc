@@ -39,10 +39,12 @@ std::size_t find_server_index(const PoolMap& map, ServerId id) {
 }
 
 /// Returns whether a server has stored `map` and has recovered the records of `placement`.
-bool is_current_replica(const RegistryStatus& status, const PoolMap& map, const Placement& placement) {
+bool is_current_replica(const RegistryStatus& status, const PoolMap& map,
+                        const Placement& placement) {
   return status.map_fingerprint == map.get_fingerprint() && status.is_map_durable &&
          status.unmerged_servers.size() < kMaxListedServerCount &&
-         std::ranges::none_of(status.unmerged_servers, [&](ServerId id) { return placement.has_replica(id); });
+         std::ranges::none_of(status.unmerged_servers,
+                              [&](ServerId id) { return placement.has_replica(id); });
 }
 
 /// Adds a job with `index` for each of `servers` that has an entry in `statuses`.
@@ -165,9 +167,9 @@ Result<RegisteredCertificates> find_registered_certificates(const ServerIdentity
             return JobStatus::kPending;
           const auto* reply = std::get_if<replication::ReadReply>(&message);
           if (reply == nullptr) return JobStatus::kUnanswered;
-if (is_current_replica(*statuses[job.server], map, placements[job.index])) {
-insert_server(current_servers[job.index], map.get_servers()[job.server].id);
-}
+          if (is_current_replica(*statuses[job.server], map, placements[job.index])) {
+            insert_server(current_servers[job.index], map.get_servers()[job.server].id);
+          }
           if (const std::optional<RecordView>& record = reply->newer_record) {
             certificates.emplace(as_string_view(record->certificate));
             ByteReader overwritten(record->content);
@@ -180,14 +182,15 @@ insert_server(current_servers[job.index], map.get_servers()[job.server].id);
     RegisteredCertificates result{decode_device_certificates(certificates, identity.authority_key)};
     for (std::size_t index = 0; index < names.size(); ++index) {
       if (!placements[index].is_quorum(current_servers[index])) {
-result.unanswered_names.push_back(names[index]);
-}
+        result.unanswered_names.push_back(names[index]);
+      }
     }
     return result;
   });
 }
 
-bool is_quorum_recovering(const PoolMap& map, const ServerStatuses& statuses, std::string_view name) {
+bool is_quorum_recovering(const PoolMap& map, const ServerStatuses& statuses,
+                          std::string_view name) {
   const Placement placement = compute_placement(map, name);
   ServerSet answering_servers;
   ServerSet current_servers;
@@ -211,7 +214,8 @@ Result<std::vector<std::string>> store_tombstones(const ServerIdentity& identity
     std::vector<Job> jobs;
     for (const Certificate& certificate : certificates) {
       const DeviceId id = compute_device_id(certificate.name);
-      const Placement& placement = placements.emplace_back(compute_placement(map, certificate.name));
+      const Placement& placement =
+          placements.emplace_back(compute_placement(map, certificate.name));
       add_jobs(map, statuses, placement.get_replicas(), tombstones.size(), jobs);
       tombstones.emplace_back(id, certificate.serial, encode_certificate(certificate),
                               TombstoneVersion::kFromOperator);

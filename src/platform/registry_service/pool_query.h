@@ -48,7 +48,8 @@ struct RegisteredCertificates {
     std::span<const std::string> names, Duration timeout);
 /// Returns whether the replicas of `name` that have an entry in `statuses` are a quorum, but not a
 /// current one.
-[[nodiscard]] bool is_quorum_recovering(const PoolMap& map, const ServerStatuses& statuses, std::string_view name);
+[[nodiscard]] bool is_quorum_recovering(const PoolMap& map, const ServerStatuses& statuses,
+                                        std::string_view name);
 /// Gives revoked `certificates` to the servers that have an entry in `statuses`, so that
 /// `list_registered_certificates` returns them. Returns the names of those that no quorum stored.
 [[nodiscard]] Result<std::vector<std::string>> store_tombstones(

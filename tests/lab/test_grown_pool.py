@@ -1,15 +1,12 @@
-"""What remains of the bug of a pool that grew from one server."""
+"""A pool that grew from one server."""
 
 import shutil
 
-import pytest
-from registry_support import Pool, drop_replication_input, run_lookup
-
-pytestmark = pytest.mark.xfail(reason="registry-1")
+from tests.known_issues.registry_support import Pool, drop_replication_input, run_lookup
 
 
-def test_phone_with_map_of_one_server_ignores_server_with_old_state_directory(lab):
-    """R2: the phone was off while the pool grew, and the first server is restored and cut off."""
+def test_server_with_old_state_directory_does_not_report_a_phone_as_never_registered(lab):
+    """The phone was off while the pool grew, and the first server is restored and cut off."""
     pool = Pool(lab, 1)
     first = pool.servers[0]
     backup = shutil.copytree(first.state_directory, lab.output_directory / "backup")
@@ -22,4 +19,6 @@ def test_phone_with_map_of_one_server_ignores_server_with_old_state_directory(la
     first.state_directory = backup
     drop_replication_input(first, others)
     first.start()
-    assert "never registered" not in run_lookup(old_phone, "bob").get("error", "")
+    error = run_lookup(old_phone, "bob")["error"]
+    assert "never registered" not in error
+    assert "only server has no valid record" in error
