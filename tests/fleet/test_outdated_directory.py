@@ -330,7 +330,7 @@ def test_sync_keeps_an_added_server_beside_a_server_with_another_revocation(
 ):
     for server in loopback_pool.servers[:2]:
         server.terminate()
-    run_operator(loopback_pool.fleet_directory, "fleet", "revoke", "spare1")
+    run_operator(loopback_pool.fleet_directory, "fleet", "revoke", "spare1", expected_status=1)
     loopback_pool.servers[2].terminate()
     for name in ("server0", "server1"):
         start_named_server(loopback_pool, backup, name)

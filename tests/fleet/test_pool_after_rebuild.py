@@ -53,7 +53,7 @@ def test_sync_imports_the_revocation_of_a_former_server(
     backup = copy_fleet_directory(loopback_pool, "backup")
     run_operator(directory, "fleet", "revoke", "bob")
     if has_later_server:
-        add_server(loopback_pool, run_operator, directory, "later")
+        loopback_pool.servers.append(add_server(loopback_pool, run_operator, directory, "later"))
         run_operator(directory, "pool", "finish")
     former_address = list_servers(run_operator, directory)["server0"]
     rebuild_pool(loopback_pool, run_operator, backup)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from tests.lab.registry_support import Pool, drop_replication_input, run_lookup
+from registry_support import Pool, drop_replication_input, run_lookup
 
 
 def test_server_with_old_state_directory_does_not_report_a_phone_as_never_registered(lab):

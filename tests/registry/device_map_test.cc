@@ -150,12 +150,14 @@ TEST_F(DeviceMapTest, AdoptsNeighborsMapOfHigherGenerationAndKeepsRevocations) {
 
 TEST_F(DeviceMapTest, DeviceWithPoolKeysCannotRegisterAfterRevocationOfItsName) {
   ASSERT_NE(reader.client->get_pool_keys(), nullptr);
-  // The device could otherwise stop by itself.
+  // No chunk of the map reaches the device, which would otherwise stop by itself.
   pool.should_hold = [](const Packet& packet) {
     return !packet.is_replication() && packet.destination >= kFirstDeviceNode &&
            packet.payload.size() > 200;
   };
-  ASSERT_THAT(pool.fleet.add_revocations({.names = {{reader.get_id(), 1}}}), IsOk());
+  RevocationSet revocations{std::vector<std::uint32_t>(100), {{reader.get_id(), 1}}};
+  std::iota(revocations.serials.begin(), revocations.serials.end(), 100);
+  ASSERT_THAT(pool.fleet.add_revocations(revocations), IsOk());
   pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
   pool.run_for(1s);
   EXPECT_EQ(pool.run_update(reader, 3s), 0);

@@ -135,14 +135,14 @@ TEST_F(VersionTest, MapWithUnknownFieldsStillRevokes) {
 TEST_F(VersionTest, DeviceReportsMapOfUnknownFormat) {
   const ByteView current = pool.fleet.get_pool_map()->get_encoded();
   Bytes encoded(current.begin(), current.end() - sizeof(Signature));
-  encoded.front() = 2;
+  encoded.front() = 3;
   const SigningKey key(derive_key(pool.fleet.get_root_secret(), "roamlink authority key"));
   const Signature signature =
       key.sign_message(compute_hash({as_byte_view("roamlink pool map"), encoded}));
   encoded.insert(encoded.end(), signature.begin(), signature.end());
 
   EXPECT_FALSE(reader.client->adopt_pool_map(encoded, pool.now));
-  EXPECT_THAT(std::string(reader.client->get_pool_error()), HasSubstr("format version 2"));
+  EXPECT_THAT(std::string(reader.client->get_pool_error()), HasSubstr("format version 3"));
 }
 
 TEST(ReplicationVersionTest, SkipsUnknownMessagesAndFields) {

@@ -208,9 +208,11 @@ void OperatorExchange::handle_datagram(const Route& route, MutableByteView paylo
       return address.with_port(info.get_port(ServerPort::kReplication)) == route.remote;
     });
   };
-  const auto info = std::ranges::find_if(infos_, [&](const ServerInfo& each) {
-    return each.id == kAnyServerId ? has_source(each) : each.id == header->sender;
+  // Conflicting maps may give one id to two servers. A server may also answer from another address.
+  auto info = std::ranges::find_if(infos_, [&](const ServerInfo& each) {
+    return (each.id == kAnyServerId || each.id == header->sender) && has_source(each);
   });
+  if (info == infos_.end()) info = std::ranges::find(infos_, header->sender, &ServerInfo::id);
   if (info == infos_.end()) return;
   const std::size_t index = info - infos_.begin();
   Server& server = servers_[index];
