@@ -3,8 +3,12 @@
 #include "crypto/certificate.h"
 #include "crypto/pool_key.h"
 #include "crypto/pool_map_codec.h"
+#include "crypto/random_sources.h"
+#include "directory/device_pool_map.h"
 #include "registry/registry_status.h"
 #include "support/fuzz_input.h"
+#include "support/memory_state_cache.h"
+#include "support/test_fleet.h"
 #include "wire/beacon.h"
 #include "wire/call_list.h"
 #include "wire/ethernet_frame.h"
@@ -78,6 +82,22 @@ void answer_stun_request(ByteView input) {
   check_invariant(writer.is_valid(), "a STUN response fits kMaxStunResponseSize");
 }
 
+/// The input is the value of `kPoolMapCacheKey`.
+void load_stored_pool_map(ByteView input) {
+  static const DeviceIdentity kIdentity = [] {
+    SeededRandom random(1);
+    return test::create_test_fleet(random).issue_device("alice", random);
+  }();
+  test::MemoryStateCache cache;
+  cache.store_value(kPoolMapCacheKey, input);
+  const std::shared_ptr<const PoolMap> map = load_device_pool_map(kIdentity, cache);
+  test::MemoryStateCache durable_cache;
+  durable_cache.store_value(kPoolMapCacheKey, cache.load_value(kPoolMapCacheKey).value());
+  check_invariant(
+      load_device_pool_map(kIdentity, durable_cache)->get_revocations() == map->get_revocations(),
+      "the value of kPoolMapCacheKey has all revocations");
+}
+
 constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
     {check_round_trip<decode_call_list, encode_call_list>,
      check_round_trip<decode_candidate_set, encode_candidate_set>,
@@ -104,6 +124,7 @@ constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
      run_decoder<decode_request_header>,
      answer_stun_request,
      decode_stream,
+     load_stored_pool_map,
      [](ByteView input) { std::ignore = decode_certificate(input); },
      [](ByteView input) {
        std::vector<ReplicationMessage> messages;

@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from registry_support import drop_replication_input
 
 from lab import Fleet, Nat
 from lab.fleet import SERVER_PORT, Server
@@ -13,7 +14,6 @@ from lab.process import wait_until
 from lab.sandbox import BUILD_DIRECTORY, find_program
 
 SCENARIO_PATH = Path(__file__).resolve().parents[2] / "scenarios" / "registry_churn.toml"
-REPLICATION_PORT = SERVER_PORT + 2
 PROGRESS_UPDATE_COUNT = 400
 TIMEOUT_S = 120
 
@@ -97,16 +97,6 @@ class LoadedPool:
         assert summary["counts"]["unacknowledged_changes"] == 0, summary
         assert summary["counts"]["unaudited_devices"] == 0, summary
         return summary["counts"]
-
-
-def drop_replication_input(server, senders):
-    addresses = ", ".join(sender.wired.ipv4 for sender in senders)
-    server.run_script(
-        "nft add table inet partition\n"
-        "nft add chain inet partition input '{ type filter hook input priority 0; }'\n"
-        f"nft add rule inet partition input ip saddr '{{ {addresses} }}'"
-        f" udp dport {REPLICATION_PORT} drop"
-    )
 
 
 def heal_partition(*servers):
