@@ -59,7 +59,7 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecor
   update_usage();
 }
 
-IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredRecord& stored,
+IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredTransferRecord& stored,
                                    TimePoint now)
     : StoredTransfer(context, stored, now),
       file_(std::make_shared<PartialFile>(record_, RecordWriter(context.store, record_),
@@ -86,12 +86,10 @@ bool IncomingTransfer::is_in_former_directory() const {
 }
 
 void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
-  // A crash can leave the intent marker of a completed file.
-  const RecordPhase final_phase =
-      record_.kind == TransferKind::kStream ? RecordPhase::kConfirmed : RecordPhase::kCompleted;
-  const bool is_obsolete = record_.phase == RecordPhase::kFailed
-                               ? is_retired_ || record_.failure != TransferFailure::kSourceChanged
-                               : record_.phase == final_phase;
+  const bool is_obsolete =
+      record_.phase == RecordPhase::kFailed
+          ? is_retired_ || record_.failure != TransferFailure::kSourceChanged
+          : record_.phase == RecordPhase::kConfirmed && record_.kind == TransferKind::kStream;
   if (!is_obsolete || has_ended_) return;
   const auto handle_result = [this](const Result<void>& result, TimePoint time) {
     if (!result) {
@@ -107,6 +105,16 @@ void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
   } else {
     tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), handle_result, now);
   }
+}
+
+void IncomingTransfer::delete_intent_marker(TimePoint now) {
+  if (record_.phase != RecordPhase::kCompleted && record_.phase != RecordPhase::kConfirmed) return;
+  tasks_.run_task(
+      [record = record_, directory = context_.settings.receive_directory](FileSystem& file_system) mutable {
+        record.path = directory;  // The receive directory may have been renamed.
+        std::ignore = remove_staging_files(file_system, record);
+      },
+      now);
 }
 
 void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
@@ -179,12 +187,7 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
       Attempt{.handle = offer.handle,
               .expected_offset = std::max(offer.acknowledged_offset, record_.acknowledged.size),
               .is_progress_due = true});
-  if (is_finished()) {
-    // The directory may have been missing at the start.
-    if (record_.phase == RecordPhase::kCompleted && !is_in_former_directory())
-      delete_obsolete_bytes(now);
-    return;
-  }
+  if (is_finished()) return;
   activity_time_ = now;
   open_file(directory, now);
 }

@@ -16,7 +16,7 @@ class IncomingTransfer final : public StoredTransfer {
   /// Constructs a transfer that is stored when its first attempt starts.
   IncomingTransfer(TransferContext& context, const TransferRecord& record, TimePoint now);
   /// Constructs a transfer from before a restart, and repeats its unconfirmed event.
-  IncomingTransfer(TransferContext& context, const StoredRecord& stored, TimePoint now);
+  IncomingTransfer(TransferContext& context, const StoredTransferRecord& stored, TimePoint now);
 
   [[nodiscard]] std::optional<TransferHandle> get_handle() const;
   /// Returns whether an attempt exists and has neither completed nor failed.
@@ -38,6 +38,8 @@ class IncomingTransfer final : public StoredTransfer {
   [[nodiscard]] bool handle_abort(TransferFailure failure, TimePoint now);
   /// Repeats the deletion of bytes that are no longer needed, which may have failed or been undone.
   void delete_obsolete_bytes(TimePoint now);
+  /// Deletes the marker that a crash has left in the receive directory, if the file is delivered.
+  void delete_intent_marker(TimePoint now);
   Result<void> read_stream(std::uint64_t offset, std::size_t max_size, TimePoint now);
 
   // Precondition for the next seven methods: an attempt exists.

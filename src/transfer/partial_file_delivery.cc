@@ -80,13 +80,13 @@ TransferResult<bool> PartialFile::continue_delivery(FileSystem& file_system) {
 }
 
 TransferResult<void> PartialFile::deliver_directory(FileSystem& file_system) {
-  std::ignore = remove_staging_files(*staging_directory_, record_.id);
+  std::ignore = staging_directory_->remove_file(get_partial_name(record_.id));
   return open_destination(file_system, record_.path, Subdirectories::kAll)
       .and_then([&](const DirectoryChain& chain) {
         TransferRecord record = delivery_->record;
         record.stored_name = chain.get_relative_path();
         record.phase = RecordPhase::kCompleted;
-        return save_record(file_system, std::move(record)).map_error(to_receiver_error);
+        return chain.get_staging_directory()->sync().and_then([&] { return save_record(file_system, std::move(record)); }).map_error(to_receiver_error);
       });
 }
 
@@ -134,6 +134,7 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
   const auto rename_file = [&](const std::string& name) -> Result<void> {
     TransferRecord intent = delivery_->record;
     intent.phase = RecordPhase::kPublishing;
+    intent.rename_mount_id = file_system.get_mount_id(staging_directory_->get_path());
     intent.stored_name = join_path(destination.get_relative_path(), name);
     if (intent != record_) {
       if (auto saved = save_record(file_system, std::move(intent)); !saved) return saved;
@@ -156,9 +157,9 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
       verifier.get_name() == ready_name
           ? Result<void>()
           : verifier.rename_file(ready_name).and_then([&] {
-              return create_intent_marker(*staging_directory_, record_.id);
+              return staging_directory_->open_file(get_intent_marker_name(record_.id), OpenMode::kWrite).map([](const auto& /*file*/) {});
             });
-  return prepared
+  return prepared.and_then([&] { return staging_directory_->sync(); })
       .and_then([&] {
         return create_stored_file(final_directory, get_base_name(delivery_->record.name),
                                   rename_file);
@@ -186,15 +187,18 @@ Result<void> PartialFile::withdraw_intent(FileSystem& file_system) {
 Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::string& root,
                                           Directory* final_directory) {
   record_.path = root;
-  return sync_if_present(final_directory)
-      .and_then([&] { return sync_if_present(staging_directory_.get()); })
-      .and_then([&] {
-        is_rename_durable_ = true;
-        return save_phase(file_system, RecordPhase::kCompleted);
-      })
-      .map([&] {
-        if (staging_directory_) std::ignore = remove_staging_files(*staging_directory_, record_.id);
-      });
+  Result<void> synced = sync_if_present(final_directory).and_then([&] { return sync_if_present(staging_directory_.get()); });
+  if (!synced) {
+    // A failed sync may have discarded the rename although the mount lasts.
+    record_.rename_mount_id = 0;
+    std::ignore = save_record(file_system, record_);
+    return synced;
+  }
+  is_rename_durable_ = true;
+  return save_phase(file_system, RecordPhase::kCompleted).map([&] {
+    // If a crash undoes or prevents this, the next start deletes the marker.
+    if (staging_directory_) std::ignore = staging_directory_->remove_file(get_intent_marker_name(record_.id));
+  });
 }
 
 TransferResult<void> PartialFile::start_recovery(FileSystem& file_system,
@@ -268,6 +272,8 @@ TransferResult<bool> PartialFile::recover_rename(FileSystem& file_system,
   const Result<void> result =
       *is_renamed_ ? complete_rename(file_system, recovery_->root, evidence.final_directory.get())
                    : withdraw_intent(file_system);
+  // The file may have had both names.
+  if (result && *is_renamed_ && staging_directory_) std::ignore = remove_staging_files(*staging_directory_, record_.id);
   if (evidence.state != State::kNotRenamed) staging_directory_.reset();
   recovery_.reset();
   return result.map([] { return true; }).map_error(to_receiver_error);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "transfer/directory_chain.h"
 #include "transfer/transfer_error.h"
@@ -40,6 +41,9 @@ class ReceiveDirectory {
                                                   std::string_view name,
                                                   Subdirectories subdirectories);
 
+  /// Returns the receive directory `path` and the known mounts below it. Does not block.
+  [[nodiscard]] std::vector<std::string> list_staging_paths(const std::string& path) const;
+
   /// Returns `directory`, or the same one as another transfer holds it, to save a descriptor.
   std::shared_ptr<Directory> share_directory(std::shared_ptr<Directory> directory);
 
@@ -53,10 +57,5 @@ class ReceiveDirectory {
   /// By path. No directory stays open without a transfer, because that would prevent an unmount.
   std::map<std::string, std::weak_ptr<Directory>> shared_directories_;
 };
-
-/// Runs ReceiveDirectory::register_directory as a task, unless `path` is on the root file system or
-/// does not answer.
-void start_registration(std::shared_ptr<ReceiveDirectory> receive_directory, std::string path,
-                        TransferStorage& storage, TimePoint now);
 
 }  // namespace roamlink

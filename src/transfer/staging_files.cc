@@ -1,5 +1,9 @@
 #include "transfer/staging_files.h"
 
+#include <fmt/format.h>
+
+#include <charconv>
+
 #include "transfer/file_mover.h"
 #include "transfer/file_names.h"
 #include "transfer/partial_path.h"
@@ -7,14 +11,12 @@
 namespace roamlink {
 namespace {
 
+constexpr std::string_view kIntentMarkerExtension = ".intent";
+
 /// Returns "" for a path of one component.
 std::string_view remove_last_component(std::string_view path) {
   const std::size_t slash_index = path.rfind('/');
   return path.substr(0, slash_index == std::string_view::npos ? 0 : slash_index);
-}
-
-std::string get_intent_marker_name(TransferId id) {
-  return std::string(kPartialFilePrefix) + to_string(id) + ".intent";
 }
 
 Result<void> remove_intent_marker(Directory& directory, TransferId id) {
@@ -31,9 +33,6 @@ Result<void> remove_from_chain(FileSystem& file_system, const std::string& root,
     for (const std::shared_ptr<Directory>& directory : chain->get_directories()) {
       result = result.and_then([&] { return remove_staging_files(*directory, record.id); });
     }
-    // A killed process may have deleted the marker without a sync.
-    if (record.phase == RecordPhase::kCompleted)
-      std::ignore = chain->get_staging_directory()->sync();
     return result;
   });
 }
@@ -86,9 +85,19 @@ Result<std::shared_ptr<Directory>> find_staged_file(const DirectoryChain& chain,
   return directory && !*directory ? chain.find_entry(get_partial_name(id)) : directory;
 }
 
-Result<void> create_intent_marker(Directory& directory, TransferId id) {
-  return directory.open_file(get_intent_marker_name(id), OpenMode::kWrite)
-      .and_then([&](const auto& /*file*/) { return directory.sync(); });
+std::string get_intent_marker_name(TransferId id) {
+  return fmt::format("{}{}{}", kPartialFilePrefix, to_string(id), kIntentMarkerExtension);
+}
+
+std::vector<TransferId> list_intent_markers(FileSystem& file_system, const std::string& directory) {
+  std::vector<TransferId> ids;
+  for (const std::string& name : file_system.list_directory(directory).value_or(std::vector<std::string>())) {
+    if (!name.starts_with(kPartialFilePrefix) || !name.ends_with(kIntentMarkerExtension)) continue;
+    std::uint64_t value = 0;
+    std::from_chars(&name[kPartialFilePrefix.size()], &name.back(), value, 16);
+    ids.push_back(TransferId{value});
+  }
+  return ids;
 }
 
 Result<void> restore_partial_file(Directory& directory, TransferId id) {
@@ -149,8 +158,11 @@ Result<RenameEvidence> inspect_rename(FileSystem& file_system, const std::string
   return chain.find_entry(get_intent_marker_name(record.id)).map([&](const auto& directory) {
     evidence.staging_directory = directory;
     if (directory) {
-      const bool is_atomic = file_system.has_atomic_rename(directory->get_path());
-      evidence.state = is_atomic ? State::kRenamed : State::kPossiblyLost;
+      const std::string& path = directory->get_path();
+      // Only a power loss or a removed card loses a rename, and either ends the mount.
+      const bool is_intact = file_system.has_atomic_rename(path) ||
+                             (record.rename_mount_id != 0 && record.rename_mount_id == file_system.get_mount_id(path));
+      evidence.state = is_intact ? State::kRenamed : State::kPossiblyLost;
     }
     return evidence;
   });

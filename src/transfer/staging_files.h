@@ -29,11 +29,12 @@ Result<std::optional<DirectoryChain>> open_staging_chain(FileSystem& file_system
                                                          const TransferRecord& record);
 
 [[nodiscard]] std::string get_ready_name(TransferId id);
+[[nodiscard]] std::string get_intent_marker_name(TransferId id);
+/// Returns the transfers, of any device, that have a marker in `directory`.
+std::vector<TransferId> list_intent_markers(FileSystem& file_system, const std::string& directory);
 
 /// Returns the directory of `chain` with the partial file or the ready file, or null.
 Result<std::shared_ptr<Directory>> find_staged_file(const DirectoryChain& chain, TransferId id);
-/// Also makes the name of the ready file durable.
-Result<void> create_intent_marker(Directory& directory, TransferId id);
 /// Undoes as much of step 1 as has happened.
 Result<void> restore_partial_file(Directory& directory, TransferId id);
 

@@ -13,6 +13,7 @@
 #include "transfer/legacy_records.h"
 #include "transfer/partial_path.h"
 #include "transfer/peer_session.h"
+#include "transfer/receive_directory_scan.h"
 #include "transfer/record_removal.h"
 #include "transfer/resumption_monitor.h"
 
@@ -90,9 +91,7 @@ class TransferManager::Implementation {
     restore_rows(std::move(rows), now);
     if (context_.load_error) retry_time_ = now + kStorageRetryInterval;
     expiry_timer_.emplace(context_, table_, now);
-    if (!directory.empty() && !settings.is_temporary) {
-      start_registration(context_.receive_directory, directory, storage, now);
-    }
+    start_receive_directory_scan(context_, table_, tasks_, now);
   }
 
   TransferContext& get_context() { return context_; }
@@ -356,10 +355,10 @@ class TransferManager::Implementation {
     for (const StoredFailure& failure : rows->failures) {
       context_.events.restore_failure(failure, /*is_raised=*/!context_.settings.is_temporary);
     }
-    for (StoredRecord& stored : rows->records) restore_transfer(stored, now);
+    for (StoredTransferRecord& stored : rows->records) restore_transfer(stored, now);
   }
 
-  void restore_transfer(StoredRecord& stored, TimePoint now) {
+  void restore_transfer(StoredTransferRecord& stored, TimePoint now) {
     TransferRecord& record = stored.record;
     if (record.phase == RecordPhase::kReserved) {
       context_.reserved_records.emplace(record.name, record);

@@ -40,6 +40,7 @@ class CardWorld : public ReceiverWorld {
   void mount_card() {
     EXPECT_THAT(bob.get_disk().list_directory(mount_point_).value(), IsEmpty());
     move_directory("/card", mount_point_);
+    EXPECT_THAT(bob.get_disk().sync_directory(mount_point_), IsOk());
     bob.get_disk().set_mount_point(mount_point_);
   }
 

@@ -66,14 +66,14 @@ TEST_F(ReceiverStorageTest, UnavailableDirectoryAfterACrashCausesNoSecondCopy) {
 TEST_F(ReceiverStorageTest, PartialFileFollowsTheDirectoryThroughAPowerLossAtEveryOperation) {
   const std::string directory = "/" + std::string(250, 'a') + "/" + std::string(250, 'b');
   for (const bool is_other_mount : {false, true}) {
-    for (std::uint64_t operation_index = 0; operation_index < 25; ++operation_index) {
+    for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
       SCOPED_TRACE(fmt::format("other mount {}, operation {}", is_other_mount, operation_index));
       ReceiverWorld world;
       world.interrupt_transfer();
       if (is_other_mount) world.bob.get_disk().set_mount_point(directory);
       world.bob.get_settings().receive_directory = directory;
       world.bob.start();
-      world.crash_receiver(operation_index);
+      if (!world.crash_receiver(operation_index)) break;
       world.bob.get_disk().lose_power(operation_index % 3);
       world.bob.start();
       ASSERT_TRUE(world.wait_for_completion());
@@ -206,7 +206,7 @@ TEST_F(ReceiverStorageTest, CancelledFileIsNeverDelivered) {
 TEST_F(ReceiverStorageTest, FileCancelledAfterADiskFailureAtEveryOperationIsNeverDelivered) {
   std::map<TransferFailure, int> counts;
   for (const bool restarts : {true, false}) {
-    for (std::uint64_t operation_count = 0; operation_count < 25; ++operation_count) {
+    for (std::uint64_t operation_count = 0; operation_count < 80; ++operation_count) {
       SCOPED_TRACE(fmt::format("restart {}, operation {}", restarts, operation_count));
       ReceiverWorld world;
       VirtualFileSystem& disk = world.bob.get_disk();
@@ -301,16 +301,32 @@ TEST_F(ReceiverStorageTest, FileThatLosesBothNamesInAnUnsyncedRenameArrivesAgain
   EXPECT_GT(loss_count, 0);
 }
 
-TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
+/// The parameter tells whether a rename is atomic.
+class KillAfterRenameTest : public testing::TestWithParam<bool> {
+ protected:
+  /// An atomic rename stays provable after a reboot.
+  static void restart_receiver(ReceiverWorld& world) {
+    if (GetParam()) {
+      ASSERT_THAT(world.bob.get_disk().sync_file_system("/"), IsOk());
+      world.bob.get_disk().lose_power(0);
+    }
+    world.bob.start();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(EachFileSystem, KillAfterRenameTest, testing::Bool());
+
+TEST_P(KillAfterRenameTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
   std::size_t rename_count = 0;
   for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
     ReceiverWorld world;
+    world.bob.get_disk().set_atomic_rename(GetParam());
     world.create_and_send("photos/map", 1000);
     if (!world.crash_receiver(operation_index)) break;
     VirtualFileSystem& disk = world.bob.get_disk();
     if (!disk.rename_file("/inbox/photos/map", "/archived")) continue;
     ++rename_count;
-    world.bob.start();
+    restart_receiver(world);
     ASSERT_TRUE(world.wait_for_completion());
     EXPECT_EQ(disk.find_node("/inbox/photos/map"), nullptr);
     EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
@@ -319,17 +335,18 @@ TEST_F(ReceiverStorageTest, FileMovedAfterAKillDuringTheSyncsOfItsRenameArrivesO
   EXPECT_GT(rename_count, 3);
 }
 
-TEST_F(ReceiverStorageTest, FileEditedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
+TEST_P(KillAfterRenameTest, FileEditedAfterAKillDuringTheSyncsOfItsRenameArrivesOnce) {
   std::size_t rename_count = 0;
   for (std::uint64_t operation_index = 0; !HasFailure(); ++operation_index) {
     ReceiverWorld world;
+    world.bob.get_disk().set_atomic_rename(GetParam());
     world.create_and_send("map", 1000);
     if (!world.crash_receiver(operation_index)) break;
     VirtualFileSystem& disk = world.bob.get_disk();
     if (!disk.get_info("/inbox/map")) continue;
     ++rename_count;
     ASSERT_THAT(disk.open_file("/inbox/map", OpenMode::kWrite).value()->truncate(10), IsOk());
-    world.bob.start();
+    restart_receiver(world);
     ASSERT_TRUE(world.wait_for_completion());
     EXPECT_THAT(world.list_inbox(), ElementsAre("map"));
     EXPECT_EQ(world.alice.count_events<TransferDataLostEvent>(), 0);
@@ -421,7 +438,7 @@ TEST_F(ReceiverStorageTest, SendingAgainGivesUpAFormerDirectoryThatStaysUnreadab
 }
 
 TEST_F(ReceiverStorageTest, CancellationDeletesTheBytesOfAnInterruptedMove) {
-  for (std::uint64_t operation_index = 0; operation_index < 18; ++operation_index) {
+  for (std::uint64_t operation_index = 0; operation_index < 40; ++operation_index) {
     ReceiverWorld world;
     const TransferId id = world.interrupt_transfer();
     world.bob.get_disk().set_mount_point("/downloads");

@@ -47,8 +47,12 @@ Result<void> synchronize_path(const std::filesystem::path& path, int flags,
 /// On FUSE, syncfs(2) succeeds without reaching the daemon, and a network file system need not pass
 /// it to its server. Before Linux 5.8, it reports no writeback error.
 bool has_reliable_syncfs(const std::filesystem::path& path) {
+  constexpr std::array<std::uint32_t, 6> kLocalTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+      F2FS_SUPER_MAGIC, TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
+  struct statfs status {};
   utsname system{};
-  return is_on_local_journaling_file_system(path) && uname(&system) == 0 &&
+  return statfs(path.c_str(), &status) == 0 &&
+         std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(status.f_type)) > 0 && uname(&system) == 0 &&
          strverscmp(std::data(system.release), "5.8") >= 0;
 }
 
@@ -133,15 +137,6 @@ Result<void> write_file_atomically(const std::filesystem::path& path, ByteView c
 
 Result<void> sync_directory(const std::filesystem::path& path) {
   return synchronize_path(path, O_DIRECTORY, fsync);
-}
-
-bool is_on_local_journaling_file_system(const std::filesystem::path& path) {
-  constexpr std::array<std::uint32_t, 6> kTypes{EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,
-                                                BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
-                                                TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
-  struct statfs status {};
-  return statfs(path.c_str(), &status) == 0 &&
-         std::ranges::count(kTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
 }
 
 Result<void> sync_file_system(const std::filesystem::path& path) {

@@ -1,8 +1,12 @@
 #include "platform/transfer_storage/posix_file_system.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -40,6 +44,17 @@ bool has_own_device(int directory, const std::string& path) {
   return fstatat(directory, path.c_str(), &status, 0) == 0 &&
          fstatat(directory, (path + "/..").c_str(), &parent_status, 0) == 0 &&
          status.st_dev != parent_status.st_dev;
+}
+
+bool has_ext4_journal(const std::string& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) return false;
+  std::error_code ignored;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), ignored);
+  std::string task_id;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> task_id;
+  return !task_id.empty() && task_id != "<none>";
 }
 
 class PosixDirectory final : public Directory {
@@ -179,7 +194,18 @@ std::uint64_t PosixFileSystem::get_mount_id(const std::string& directory) {
 }
 
 bool PosixFileSystem::has_atomic_rename(const std::string& directory) {
-  return is_on_local_journaling_file_system(directory);
+  struct statfs status {};
+  if (statfs(directory.c_str(), &status) != 0) return false;
+  switch (static_cast<std::uint32_t>(status.f_type)) {
+    case EXT4_SUPER_MAGIC:
+      return has_ext4_journal(directory);
+    case BTRFS_SUPER_MAGIC:
+    case F2FS_SUPER_MAGIC:
+    case XFS_SUPER_MAGIC:
+      return true;
+    default:  // FUSE, overlays and network file systems do not tell what stores their files.
+      return false;
+  }
 }
 
 std::optional<std::uint16_t> PosixFileSystem::get_mount_depth(const std::string& directory) {
