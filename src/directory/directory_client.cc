@@ -219,7 +219,10 @@ void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint 
   implementation_->finish_input(now);
 }
 
-void DirectoryClient::keep_existing_record() { implementation_->registry_.keep_existing_record(); }
+void DirectoryClient::keep_existing_record() {
+  implementation_->registry_.keep_existing_record();
+  implementation_->relays_.keep_existing_certificate();
+}
 
 void DirectoryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   implementation_->registry_.start_lookup(peer, now, is_background);
@@ -288,6 +291,15 @@ std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
 
 const PoolMap& DirectoryClient::get_pool_map() const {
   return implementation_->registry_.get_pool_map();
+}
+
+PoolMapStatus DirectoryClient::get_pool_map_status() const {
+  return implementation_->relays_.get_pool_map_status();
+}
+
+void DirectoryClient::request_pool_map_confirmation(TimePoint now) {
+  implementation_->relays_.request_pool_map_confirmation(now);
+  implementation_->finish_input(now);
 }
 
 bool DirectoryClient::is_revoked() const { return implementation_->registry_.is_revoked(); }

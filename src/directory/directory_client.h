@@ -47,6 +47,13 @@ struct LinkReachability {
   TimePoint rebind_time = kDistantPast;
 };
 
+/// What the home relays have said about the epoch of the device's pool map.
+struct PoolMapStatus {
+  /// A majority had no newer map at this time, which follows the last clock discontinuity.
+  TimePoint confirmation_time = kDistantPast;
+  bool is_outdated = false;  ///< One has a newer map.
+};
+
 struct DirectoryRecord {
   std::uint64_t version = 0;
   bool is_stale = false;
@@ -78,6 +85,8 @@ struct CertificateFound {
   bool is_bound = false;  ///< It comes from a relay, at which the peer therefore has a binding.
 };
 struct PoolMapChanged {};
+/// `get_pool_map_status` has a later confirmation since `request_pool_map_confirmation`.
+struct PoolMapConfirmed {};
 /// `is_revoked()` has become true.
 struct DeviceRevoked {};
 
@@ -86,7 +95,8 @@ struct DeviceRevoked {};
 using DirectoryEvent =
     std::variant<directory_event::ReachabilityChanged, directory_event::RecordAcknowledged,
                  directory_event::LookupCompleted, directory_event::CertificateFound,
-                 directory_event::PoolMapChanged, directory_event::DeviceRevoked>;
+                 directory_event::PoolMapChanged, directory_event::PoolMapConfirmed,
+                 directory_event::DeviceRevoked>;
 
 /// A device's client of the pool and of local discovery. Composes the registry client, the relay
 /// bindings and the beacons. Performs no I/O and reads no clock.
@@ -116,7 +126,8 @@ class DirectoryClient {
   /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
   /// `has_path` is false if the device cannot reach its peers, which raises the update's priority.
   void publish_record(ByteView content, bool has_path, TimePoint now);
-  /// Makes `publish_record` write only if the pool has no valid record of this device.
+  /// Makes `publish_record` write only if the pool has no valid record of this device, and
+  /// `withdraw_certificate` spare a certificate that another process gave to a relay.
   void keep_existing_record();
   /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
   /// was read after they started, in the order of their start.
@@ -161,6 +172,9 @@ class DirectoryClient {
   /// Returns the address at which `link` reaches the relay `server`.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
   [[nodiscard]] const PoolMap& get_pool_map() const;
+  [[nodiscard]] PoolMapStatus get_pool_map_status() const;
+  /// Asks the home relays for their epoch, on every link. Rate-limited; the caller repeats it.
+  void request_pool_map_confirmation(TimePoint now);
   /// Returns whether a server or the pool map has said that this device is revoked.
   [[nodiscard]] bool is_revoked() const;
   /// Returns why the device cannot use the pool or its newest map until an operator acts: a

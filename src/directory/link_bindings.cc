@@ -337,7 +337,9 @@ void LinkBindings::poll_relay(TimePoint now) {
 void LinkBindings::withdraw_certificate() {
   for (const Slot& slot : slots_) {
     const auto relay = find_relay_address(slot.binding.server, slot.family);
-    if (!relay || !slot.state.is_proven()) continue;
+    const bool is_own = !pool_.keeps_existing_certificate ||
+                        pool_.find_relay(slot.binding.server)->has_requested_certificate;
+    if (!relay || !slot.state.is_proven() || !is_own) continue;
     BindRequest request = create_request(*relay);
     request.cookie = slot.state.get_cookie();
     pool_.find_relay(slot.binding.server)->routes.sign_request(request);
@@ -387,6 +389,11 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
     context_.raise_event(directory_event::ReachabilityChanged{link_});
   }
   relay.has_failed = false;
+  relay.has_requested_certificate |= state.needs_certificate();
+  if (state.is_proven() && request->send_time >= relay.epoch_time) {
+    relay.epoch = response.pool_map_epoch;
+    relay.epoch_time = request->send_time;
+  }
   const bool has_old_routes =
       state.get_last_request().route_revision != relay.routes.get_revision();
   if (state.is_proven())

@@ -25,6 +25,10 @@ struct HomeRelay {
   /// It is a home only before, or only after, the membership change in progress.
   bool is_departing = false;
   bool is_arriving = false;
+  bool has_requested_certificate = false;
+  /// The epoch of its pool map, and when this device sent the request that it answered with it.
+  std::uint64_t epoch = 0;
+  TimePoint epoch_time = kDistantPast;
 };
 
 /// What the links of a device share about its pool.
@@ -33,6 +37,7 @@ struct PoolAccess {
   std::vector<HomeRelay> relays;
   /// Shared, so that a relay can order the requests of a link across a change of network.
   std::uint32_t next_sequence = 0;
+  bool keeps_existing_certificate = false;  ///< See `DirectoryClient::keep_existing_record`.
 
   /// Returns null if `server` is not a home server.
   [[nodiscard]] HomeRelay* find_relay(ServerId server);

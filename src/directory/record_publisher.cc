@@ -43,7 +43,7 @@ void RecordPublisher::handle_reply(const RegistryReply& reply) {
     // An earlier start, or a copy of this device's state directory, has claimed a generation. No
     // quorum may have the refused claim, so the next one does not count from it.
     if (phase_ == Phase::kClaimingGeneration) --version_;
-    enter_phase(Phase::kReadingVersion);
+    enter_phase(keeps_existing_record_ ? Phase::kCheckingRecord : Phase::kReadingVersion);
   } else if (reply.status == RegistryReplyStatus::kCertificateRequired && !sends_certificate_) {
     sends_certificate_ = true;
     retry_ = {.server_offset = retry_.server_offset + retry_.datagram_count - 1};

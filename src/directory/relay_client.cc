@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kCertificateServerCount = 2;
 constexpr std::size_t kCertificatePaddingSize =
     kMaxCertificateSize - sizeof(DeviceId) - sizeof(std::uint32_t);
+constexpr Duration kConfirmationRequestLifetime = 1s;
 
 static_assert(kRelayHeaderSize == 1 + kBindingIdSize + sizeof(std::uint32_t) + kRelayTagSize);
 
@@ -123,7 +124,28 @@ void RelayClient::poll_relay(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
 }
 
+PoolMapStatus RelayClient::get_pool_map_status() const {
+  PoolMapStatus status;
+  for (const HomeRelay& relay : pool_.relays) {
+    status.is_outdated |= relay.epoch > context_.get_pool_map().get_epoch();
+    const auto later_count = std::ranges::count_if(
+        pool_.relays, [&](const HomeRelay& other) { return other.epoch_time >= relay.epoch_time; });
+    if (2 * later_count > std::ssize(pool_.relays) && relay.epoch_time >= discontinuity_time_)
+      status.confirmation_time = std::max(status.confirmation_time, relay.epoch_time);
+  }
+  return status;
+}
+
+void RelayClient::request_pool_map_confirmation(TimePoint now) {
+  confirmation_request_end_ = now + kConfirmationRequestLifetime;
+  if (get_pool_map_status().is_outdated) return;
+  for (const auto& link : links_) {
+    if (link) link->refresh_bindings(now);
+  }
+}
+
 void RelayClient::handle_clock_discontinuity(TimePoint now) {
+  discontinuity_time_ = now;
   for (const auto& bindings : links_) {
     if (bindings) bindings->handle_clock_discontinuity(now);
   }
@@ -223,11 +245,16 @@ void RelayClient::handle_message(const RelayMessage& message, const Route& route
   std::visit(
       Overloaded{
           [&](const BindResponse& response) {
+            const TimePoint confirmation_time =
+                now < confirmation_request_end_ ? get_pool_map_status().confirmation_time : kNever;
             if (!link.handle_response(response, now)) {
               ++context_.get_drop_counters().replayed_count;
               return;
             }
             reported_epoch_ = std::max(reported_epoch_, response.pool_map_epoch);
+            if (confirmation_time != kNever &&
+                get_pool_map_status().confirmation_time > confirmation_time)
+              context_.raise_event(directory_event::PoolMapConfirmed{});
             register_routes(now);
           },
           [&](const ProofRequest& request) {

@@ -24,6 +24,10 @@ class RelayClient {
   /// every copy of the device's record have been erased, or replaced by a backup.
   [[nodiscard]] bool poll_quorum_restart();
 
+  [[nodiscard]] PoolMapStatus get_pool_map_status() const;
+  void request_pool_map_confirmation(TimePoint now);
+  void keep_existing_certificate() { pool_.keeps_existing_certificate = true; }
+
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
   /// Sends the periodic proofs of all links.
@@ -73,6 +77,9 @@ class RelayClient {
   ReplayMemory proof_request_cookies_;
   std::size_t certificate_request_count_ = 0;
   std::uint64_t reported_epoch_ = 0;
+  TimePoint discontinuity_time_ = kDistantPast;
+  /// Until then, each later confirmation raises PoolMapConfirmed.
+  TimePoint confirmation_request_end_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -107,6 +107,7 @@ float Connection::get_share(TimePoint now) const {
 void Connection::set_retained(bool is_retained) {
   is_retained_ = is_retained;
   if (channel_) channel_->set_has_transfers(is_retained);
+  if (gate_ && !is_retained) gate_->handle_release();
 }
 
 void Connection::drop_keys() {
@@ -117,6 +118,7 @@ void Connection::drop_keys() {
     context_.table.remove_reset_token(channel_->get_peer_reset_token());
   }
   initiator_.reset();
+  gate_.reset();
   channel_.reset();
   is_confirmed_ = are_keys_suspect_ = false;
   hold_time_ = peer_close_time_ = kNever;
@@ -242,8 +244,11 @@ void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) 
   // The transfers may use the old channel until they learn of the new one.
   const Channel::Sessions sessions{peer_name_, calls_, frames_, context_.events, *this};
   Channel channel(context_.paths, peer_, std::move(handshake), sessions, now);
-  context_.transfers.handle_peer_connected(peer_, channel.get_file_channel(), now);
+  Channel::Owner& owner = *this;
+  auto gate = std::make_unique<RevocationGate>(context_.paths, channel.get_file_channel(), owner);
+  context_.transfers.handle_peer_connected(peer_, *gate, now);
   drop_keys();
+  gate_ = std::move(gate);
   frames_.forget_transmissions();
   channel_.emplace(std::move(channel));
   channel_->set_has_transfers(is_retained_);
@@ -285,6 +290,7 @@ void Connection::handle_clock_discontinuity(TimePoint now) {
   frames_.drop_frames(calls_, now);
   for (CallState& call : calls_.get_calls()) call.reorder_buffer.drop_frames();
   if (channel_) channel_->handle_clock_discontinuity(now);
+  if (gate_) gate_->handle_clock_discontinuity();
 }
 
 void Connection::request_advance() { context_.table.request_advance(*this); }
@@ -390,7 +396,9 @@ TimePoint Connection::advance_channel(TimePoint now) {
     handle_reset(is_closed ? CloseReason::kPeerClose : CloseReason::kHoldExpired, now);
     return now;
   }
-  if (channel_->advance(now)) context_.transfers.handle_paths_changed(peer_, now);
+  const bool has_new_paths = channel_->advance(now);
+  if (gate_->advance(channel_->has_confirmed_path(), now) || has_new_paths)
+    context_.transfers.handle_paths_changed(peer_, now);
   // A member that has the call would take its timeout for a hang-up.
   calls_.extend_member_timeouts(get_expiry_time());
   // The reported state does not flap with the RTT of the paths that a recovery tries.
@@ -404,7 +412,7 @@ TimePoint Connection::advance_channel(TimePoint now) {
           ? channel_->get_recovery_time()
           : (hold_time_ == kNever ? kNever : hold_time_ + kHoldLookupDelay);
   return std::min({get_expiry_time(), channel_->get_next_timeout(), await_keepalive(now),
-                   is_held(now) ? kNever : hold_time_,
+                   gate_->get_next_timeout(), is_held(now) ? kNever : hold_time_,
                    has_sessions() ? repeat_lookup(lookup_start_time, now) : kNever});
 }
 

@@ -7,6 +7,7 @@
 #include "call_core/channel.h"
 #include "endpoint/handshake_initiator.h"
 #include "endpoint/peer_directory.h"
+#include "endpoint/revocation_gate.h"
 #include "gateway/crew_gateway.h"
 #include "roamlink/transfer_manager.h"
 
@@ -25,6 +26,8 @@ struct ConnectionContext {
   DropCounters& drops;
   CrewGateway& gateway;
   std::string& version_error;  ///< See `EndpointStatus::peer_version_error`.
+  /// Another process may run as this device. See `EndpointOptions::keeps_existing_record`.
+  bool may_be_copy = false;
 };
 
 /// Everything between this device and one peer: its sessions, and the handshake or the Channel
@@ -102,6 +105,10 @@ class Connection final : private Channel::Owner {
   /// See `EndpointCore::handle_clock_discontinuity`.
   void handle_clock_discontinuity(TimePoint now);
   void handle_pool_map_change();
+  /// Returns whether transfers wait for the pool to confirm the pool map.
+  [[nodiscard]] bool awaits_pool_map() const {
+    return gate_ && gate_->get_next_timeout() != kNever;
+  }
 
   /// Returns false if `noise_message` is not the awaited response.
   bool handle_response(ByteView noise_message, std::optional<Route> direct_route, TimePoint now);
@@ -162,6 +169,7 @@ class Connection final : private Channel::Owner {
   FrameQueue frames_;
   std::unique_ptr<HandshakeInitiator> initiator_;
   std::optional<Channel> channel_;
+  std::unique_ptr<RevocationGate> gate_;  ///< Between the transfers and `channel_`.
 };
 
 }  // namespace roamlink

@@ -65,6 +65,8 @@ void DatagramDispatcher::handle_initiation(const Source& source,
   // When both ends initiate and both get a response, the keys of the lower DeviceId are kept.
   const auto has_precedence = [this](DeviceId peer) {
     const Connection* connection = context_.table.find_by_peer(peer);
+    // The relays give the initiation to the device's real process too, which should answer it.
+    if (context_.may_be_copy && connection == nullptr) return true;
     return context_.paths.own_id < peer && connection != nullptr &&
            connection->awaits_confirmation();
   };
@@ -162,6 +164,7 @@ Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now
 void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimePoint now) {
   // A peer that has not yet received the revocation would report a reset as a restart.
   if (context_.paths.directory.is_revoked() || context_.table.is_revoked_id(id)) return;
+  if (context_.may_be_copy) return;  // The connection may be one of the device's real process.
   if ((source.relay && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
   const Bytes reset = encode_peer_datagram(
       StatelessReset{id, context_.keys.compute_reset_token(id), context_.keys.get_instance()});

@@ -44,6 +44,7 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
                  environment.random, now),
       groups_(context_, events_, environment.cache, settings) {
+  context_.may_be_copy = settings.keeps_existing_record;
   if (settings.keeps_existing_record) directory_.keep_existing_record();
   transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }
@@ -161,6 +162,11 @@ bool Device::process_directory_events(TimePoint now) {
         if (!event.is_bound) return;
         update_connection(compute_device_id(event.certificate.name),
                           [now](Connection& connection) { connection.record_peer_binding(now); });
+      },
+      [&](const PoolMapConfirmed&) {
+        for (Connection* connection : connections_.list_connections()) {
+          if (connection->awaits_pool_map()) connections_.request_advance(*connection);
+        }
       },
       [&](const DeviceRevoked&) {
         update_connections([](Connection&) {});

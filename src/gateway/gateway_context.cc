@@ -9,6 +9,10 @@ constexpr int kRelayPortOffset =
 }  // namespace
 
 Uplinks list_uplinks(const GatewayContext& context) {
+  const auto is_cellular = [](const LocalLink* link) {
+    return !is_virtual_link(link->get_id()) && link->config.kind == LinkKind::kCellular;
+  };
+  const bool has_cellular_link = std::ranges::any_of(context.links.get_links(), is_cellular);
   Uplinks uplinks;
   for (const LocalLink* link : context.links.get_links()) {
     const LinkReachability& reachability = context.directory.get_reachability(link->get_id());
@@ -16,8 +20,8 @@ Uplinks list_uplinks(const GatewayContext& context) {
         !reachability.is_responsive || link->is_silent()) {
       continue;
     }
-    const bool refuses_files =
-        link->config.kind == LinkKind::kCellular && !context.settings.forwards_files_over_cellular;
+    const bool may_use_cellular = link->config.is_tunnel ? has_cellular_link : is_cellular(link);
+    const bool refuses_files = may_use_cellular && !context.settings.forwards_files_over_cellular;
     UplinkOffer offer{link->config.kind, link->config.is_metered || refuses_files};
     if (!reachability.reflexive_addresses.empty()) {
       offer.network_hash = static_cast<std::uint16_t>(compute_short_mac(

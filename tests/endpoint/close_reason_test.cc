@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "endpoint/local_network.h"
+#include "endpoint/revocation_gate.h"
 #include "roamlink/transfer_manager.h"
 
 // How calls and transfers end when outages, timeouts and revocations overlap.
@@ -221,7 +222,7 @@ TEST_F(CloseReasonTest, TransferFromARevokedPhoneStaysSuspendedAfterARestart) {
   create_idle_connection();
   bob.storage.get_file_system().put_file("/map", SparseContent(1, 1 << 30));
   ASSERT_TRUE(bob.core->get_transfers().send_file("alice", "/map", {"map"}, network.now));
-  network.run_for(1s);
+  network.run_for(kPoolConfirmationTimeout + 1s);
   bob.set_connectivity(false);
   network.revoke_phone(bob);
   network.add_phone("informed");

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "endpoint/local_network.h"
+#include "endpoint/revocation_gate.h"
 #include "roamlink/transfer_manager.h"
 
 namespace roamlink::test {
@@ -28,6 +29,7 @@ class ConnectionLeaseTest : public testing::TestWithParam<bool> {
   void start_transfer() {
     alice.storage.get_file_system().put_file("/map", SparseContent(1, 200'000'000));
     ASSERT_TRUE(alice.core->get_transfers().send_file("bob", "/map", {"map"}, network.now));
+    if (!GetParam()) network.run_for(kPoolConfirmationTimeout);
     network.run_for(400ms);
   }
 

@@ -47,9 +47,10 @@ void LocalNetwork::start_pool() {
   const auto send = [this](const SocketAddress& source, const SocketAddress& destination,
                            const Bytes& payload) {
     const LinkId link{destination.get_ip()[1]};
-    transits_.emplace(
-        now + segments.at(to_underlying(link)).delay,
-        Transit{&phones_.at(destination.get_ip()[3] - 1), {{link, source}, {}, payload}});
+    Phone& receiver = phones_.at(destination.get_ip()[3] - 1);
+    if (now < receiver.pool_return_time) return;
+    transits_.emplace(now + segments.at(to_underlying(link)).delay,
+                      Transit{&receiver, {{link, source}, {}, payload}});
   };
   pool_.emplace(fleet_, random_, send, now);
 }
@@ -59,9 +60,9 @@ void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& d
   const Segment& segment = segments.at(to_underlying(link));
   if (!sender.can_send || datagram.payload.size() > segment.max_datagram_size) return;
   if (pool_) {
-    if (segment.is_up)
+    if (segment.is_up && now >= sender.pool_return_time)
       pool_->handle_datagram(get_address(sender, link), destination, datagram.payload, now);
-    return;
+    if (!keeps_direct_routes) return;
   }
   for (Phone& receiver : phones_) {
     const bool is_addressed = destination == get_address(receiver, link) ||

@@ -47,6 +47,7 @@ struct Phone {
   Duration uplink_delay{};  ///< Added to each datagram that the phone sends directly to a phone.
   bool can_send = true;     ///< If false, the network drops the phone's datagrams.
   bool can_receive = true;  ///< If false, the network drops datagrams for the phone.
+  TimePoint pool_return_time = kDistantPast;  ///< Until then, no server is reachable.
   /// The process does not run, and datagrams wait in `socket_backlog` with their arrival times.
   bool is_paused = false;
   std::vector<std::pair<TimePoint, RecordedDatagram>> socket_backlog;
@@ -95,6 +96,7 @@ class LocalNetwork {
   [[nodiscard]] const std::vector<SymmetricKey>& get_generated_keys() const { return random_.keys; }
 
   std::function<void(Transit&)> modify_transit = [](Transit&) {};  ///< Precedes each delivery.
+  bool keeps_direct_routes = false;  ///< Phones reach each other also after `start_pool`.
   std::vector<Segment> segments;
   TimePoint now{1000s};
   std::vector<Transit> history;  ///< Every datagram that was delivered.

@@ -61,6 +61,7 @@ def add_tunnel(lab, link, metric):
     concentrator = lab.add_host("concentrator", wired=lab.internet)
     # VXLAN drops frames from its own MAC address, so the two ends need distinct ones.
     tunnel = "ip link add office up address 02:00:00:00:00:0{} arp off type vxlan id 1 dstport 4789"
+    tunnel += " nolearning"
     public_address = link.network.public_address
     link.network.router.run_script(f"""nft '
         insert rule inet router forward ct status dnat accept
@@ -108,8 +109,8 @@ def test_tunnel_over_metered_link_carries_no_file(lab, fleet, tmp_path):
     add_tunnel(lab, alice.lte, metric=50)
     alice.start("--metered", "lte*")
     path = tmp_path / "map.bin"
-    path.write_bytes(bytes(5_000_000))
-    alice.start_transfer(bob, path).wait_for_success()
+    path.write_bytes(bytes(20_000_000))
+    alice.start_transfer(bob, path).wait_for_success(120)
     assert "office" in get_link_names(alice)
     assert alice.lte.get_counters().sent_bytes < 200_000
 

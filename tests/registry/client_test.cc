@@ -419,6 +419,19 @@ TEST_F(ClientTest, ClientThatKeepsExistingRecordWritesOnlyIfThereIsNone) {
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
 }
 
+TEST_F(ClientTest, ClientThatKeepsExistingRecordYieldsToALaterStartOfTheDevice) {
+  writer.client->keep_existing_record();
+  ASSERT_NE(pool.run_update(writer), 0);
+  TestDevice& phone = pool.add_device(/*needs_handshake=*/true);
+  phone.client.reset();
+  phone.identity = writer.identity;
+  pool.start_device(phone);
+  const std::uint64_t version = pool.run_update(phone);
+  ASSERT_NE(version, 0);
+  EXPECT_EQ(pool.run_update(writer, 5s), 0);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
 TEST_F(ClientTest, ReplacedDeviceDoesNotOverwriteItsReplacementBeforeItsRevocationArrives) {
   ASSERT_NE(pool.run_update(writer), 0);
   TestDevice& replacement = pool.add_device(/*needs_handshake=*/true);

@@ -70,6 +70,7 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
           [this] { media_loop_.post([this] { core_.advance(); }); })),
       core_(media_loop_, log_),
       network_(core_, media_loop_, network_loop_, cache_, *identity_, options.network, log_) {
+  if (options.keeps_existing_record) core_.get_links().use_highest_ids();
   core_.start(identity_, {network_, get_system_random(), cache_, *transfer_storage_},
               {.transfer = options.transfer,
                .tuning = options.tuning,

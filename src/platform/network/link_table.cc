@@ -22,7 +22,8 @@ Result<LinkId> LinkTable::set_link(OpenLink link) {
   Slot& slot = *std::ranges::min_element(slots_, {}, [&](const Slot& candidate) {
     // A new network takes the id of the link that was lost last, and with it the peers' routes.
     return std::tuple(candidate.key != key, candidate.link.has_value(),
-                      removal_count_ - candidate.removal_sequence);
+                      removal_count_ - candidate.removal_sequence,
+                      uses_highest_ids_ ? slots_.data() - &candidate : 0);
   });
   const auto is_stream_link = [&](const Slot& other) {
     return other.link && other.link->get_link().config.is_relay_only && other.key != key;

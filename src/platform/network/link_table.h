@@ -16,6 +16,9 @@ class LinkTable final : public DatagramSink {
   /// `log` must not block.
   explicit LinkTable(LogFunction log) : log_(std::move(log)) {}
 
+  /// Assigns the highest free ids instead of the lowest. A link's id names its relay bindings, so
+  /// this process then leaves those of the device's real process alone. Precedes `set_link`.
+  void use_highest_ids() { uses_highest_ids_ = true; }
   /// Adds the link, or replaces the one with the same name and interface index. A link that returns
   /// gets its earlier id if that is free; other ids are reused as late as possible.
   Result<LinkId> set_link(OpenLink link);
@@ -48,6 +51,7 @@ class LinkTable final : public DatagramSink {
   AddressTranslator translator_;
   std::array<Slot, kMaxPhysicalLinkCount> slots_;
   std::uint64_t removal_count_ = 0;
+  bool uses_highest_ids_ = false;
   bool has_queued_call_traffic_ = false;
   TimePoint call_traffic_time_ = kDistantPast;
 };

@@ -1,0 +1,131 @@
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+#include "roamlink/transfer_manager.h"
+
+namespace roamlink::test {
+namespace {
+
+/// Alice and bob share a link. Bob hears no server, as a lost phone would choose.
+class RevocationGateTest : public testing::Test {
+ protected:
+  RevocationGateTest() {
+    network.start_pool();
+    network.keeps_direct_routes = true;
+    network.run_for(5s);
+    bob.pool_return_time = kNever;
+    alice.storage.get_file_system().put_file("/map", SparseContent(1, 5000));
+  }
+
+  void send_file(const std::string& name) {
+    ASSERT_TRUE(alice.core->get_transfers().send_file("bob", "/map", {name}, network.now));
+  }
+
+  /// Leaves an idle connection, whose earlier transfer has opened the gate.
+  void deliver_first_file() {
+    send_file("first");
+    network.run_for(5s);
+    ASSERT_EQ(count_events<TransferCompletedEvent>(alice), 1);
+  }
+
+  void revoke_bob_unnoticed() {
+    alice.pool_return_time = kNever;
+    network.revoke_phone(bob);
+    network.run_for(2s);
+  }
+
+  /// Lets the pool answer alice after `delay`, and expects that bob learns of no transfer.
+  void expect_no_leak(Duration delay) {
+    bob.events.clear();
+    alice.pool_return_time = network.now + delay;
+    network.run_for(10s);
+    EXPECT_TRUE(alice.core->get_pool_map().is_revoked(bob.identity->certificate));
+    EXPECT_THAT(bob.get_events<TransferEvent>(), testing::IsEmpty());
+  }
+
+  template <typename EventType>
+  static std::ptrdiff_t count_events(const Phone& phone) {
+    return std::ranges::count_if(phone.get_events<TransferEvent>(), [](const TransferEvent& event) {
+      return std::holds_alternative<EventType>(event);
+    });
+  }
+
+  static std::ptrdiff_t count_file_packets(const Phone& phone) {
+    return std::ranges::count_if(phone.sent_datagrams, [](const auto& entry) {
+      return entry.second.traffic_class == TrafficClass::kFile && entry.second.payload.size() > 500;
+    });
+  }
+
+  LocalNetwork network{{{LinkKind::kWifi, 15ms}}};
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+};
+
+TEST_F(RevocationGateTest, QueuedFileWaitsForThePoolAfterARestart) {
+  deliver_first_file();
+  bob.set_connectivity(false);
+  send_file("queued");
+  revoke_bob_unnoticed();
+  bob.set_connectivity(true);
+  network.restart_phone(alice);
+  expect_no_leak(2s);
+}
+
+TEST_F(RevocationGateTest, NewFileOnAnIdleConnectionWaitsForThePool) {
+  deliver_first_file();
+  revoke_bob_unnoticed();
+  send_file("second");
+  expect_no_leak(2s);
+}
+
+TEST_F(RevocationGateTest, ConnectionThatTheRevokedPhoneOpensCarriesNoFile) {
+  revoke_bob_unnoticed();
+  network.connect(bob, alice);
+  ASSERT_THAT(alice.get_events<IncomingCallEvent>(), testing::SizeIs(1));
+  send_file("map");
+  expect_no_leak(300ms);
+}
+
+TEST_F(RevocationGateTest, RunningTransferWaitsForThePoolAfterAnOutageOrAPause) {
+  alice.storage.get_file_system().put_file("/map", SparseContent(1, 1 << 30));
+  send_file("map");
+  network.run_for(400ms);
+  ASSERT_GT(count_file_packets(alice), 0);
+  alice.set_connectivity(false);
+  revoke_bob_unnoticed();
+  alice.is_paused = true;
+  network.run_for(10s);
+  alice.is_paused = false;
+  alice.set_connectivity(true);
+  alice.sent_datagrams.clear();
+  alice.pool_return_time = network.now + 2s;
+  network.run_for(10s);
+  EXPECT_EQ(count_file_packets(alice), 0);
+  EXPECT_EQ(count_events<TransferFailedEvent>(alice), 1);
+}
+
+TEST_F(RevocationGateTest, ReachablePoolDelaysAFileByARoundTrip) {
+  bob.pool_return_time = kDistantPast;
+  deliver_first_file();
+  send_file("second");
+  network.run_for(300ms);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 2);
+}
+
+TEST_F(RevocationGateTest, WithoutAPoolOnlyTheFirstFileWaitsAndNoCall) {
+  alice.pool_return_time = kNever;
+  network.run_for(2s);
+  send_file("first");
+  const CallId call = alice.core->open_call("bob", {}, network.now).value();
+  network.talk(alice, call, 100);
+  EXPECT_GT(bob.deliveries.size(), 80);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 0);
+  network.run_for(10s);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 1);
+  send_file("second");
+  network.run_for(300ms);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 2);
+}
+
+}  // namespace
+}  // namespace roamlink::test
