@@ -51,8 +51,9 @@ struct EndpointOptions {
   /// Lets the same user run `roamlink status`, `lookup` and `doctor` on this Endpoint, through a
   /// Unix socket in the state directory.
   bool serves_inspection = true;
-  /// Registers this Endpoint's addresses only if the pool has no record of the device. For a tool
-  /// that may run on a copy of the state directory while the device is online.
+  /// For a tool that may run on a copy of the state directory while the device is online. It
+  /// registers only if the pool has no record of the device, uses other relay bindings, and ignores
+  /// peers that it has not contacted.
   bool keeps_existing_record = false;
   /// Selects the members of incoming group calls, besides the owner, with which this device
   /// exchanges frames; all if empty. A GroupMemberEvent reports any other as kLeft with kDeclined.
