@@ -78,7 +78,8 @@ Result<void> DirectoryChain::create_subdirectories(std::string_view name) {
     };
     // An existing directory is synced too, because its creator may not have done so yet.
     Result<void> result = try_stored_names(parent, component, open_or_create).and_then([&] {
-      const bool is_skipped = get_staging_directory().get() == &parent || get_staging_directory() == directories_.back();
+      const bool is_skipped = get_staging_directory().get() == &parent ||
+                              get_staging_directory() == directories_.back();
       return is_skipped ? Result<void>() : parent.sync();
     });
     if (!result) return result;

@@ -21,8 +21,8 @@ class DirectoryChain {
                                      std::string_view relative_path);
 
   /// Extends the chain by the directories of the transfer name `name`, under the first stored names
-  /// that are usable. Creates the missing ones, which are durable once the caller has synced the staging directory. Fails with kNotFound if another program
-  /// removes one meanwhile.
+  /// that are usable. Creates the missing ones, which are durable once the caller has synced the
+  /// staging directory. Fails with kNotFound if another program removes one meanwhile.
   Result<void> create_subdirectories(std::string_view name);
 
   [[nodiscard]] const Directories& get_directories() const { return directories_; }

@@ -110,7 +110,8 @@ void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
 void IncomingTransfer::delete_intent_marker(TimePoint now) {
   if (record_.phase != RecordPhase::kCompleted && record_.phase != RecordPhase::kConfirmed) return;
   tasks_.run_task(
-      [record = record_, directory = context_.settings.receive_directory](FileSystem& file_system) mutable {
+      [record = record_,
+       directory = context_.settings.receive_directory](FileSystem& file_system) mutable {
         record.path = directory;  // The receive directory may have been renamed.
         std::ignore = remove_staging_files(file_system, record);
       },

@@ -86,7 +86,10 @@ TransferResult<void> PartialFile::deliver_directory(FileSystem& file_system) {
         TransferRecord record = delivery_->record;
         record.stored_name = chain.get_relative_path();
         record.phase = RecordPhase::kCompleted;
-        return chain.get_staging_directory()->sync().and_then([&] { return save_record(file_system, std::move(record)); }).map_error(to_receiver_error);
+        return chain.get_staging_directory()
+            ->sync()
+            .and_then([&] { return save_record(file_system, std::move(record)); })
+            .map_error(to_receiver_error);
       });
 }
 
@@ -157,7 +160,9 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
       verifier.get_name() == ready_name
           ? Result<void>()
           : verifier.rename_file(ready_name).and_then([&] {
-              return staging_directory_->open_file(get_intent_marker_name(record_.id), OpenMode::kWrite).map([](const auto& /*file*/) {});
+              return staging_directory_
+                  ->open_file(get_intent_marker_name(record_.id), OpenMode::kWrite)
+                  .map([](const auto& /*file*/) {});
             });
   return prepared.and_then([&] { return staging_directory_->sync(); })
       .and_then([&] {
@@ -187,7 +192,9 @@ Result<void> PartialFile::withdraw_intent(FileSystem& file_system) {
 Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::string& root,
                                           Directory* final_directory) {
   record_.path = root;
-  Result<void> synced = sync_if_present(final_directory).and_then([&] { return sync_if_present(staging_directory_.get()); });
+  Result<void> synced = sync_if_present(final_directory).and_then([&] {
+    return sync_if_present(staging_directory_.get());
+  });
   if (!synced) {
     // A failed sync may have discarded the rename although the mount lasts.
     record_.rename_mount_id = 0;
@@ -197,7 +204,8 @@ Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::st
   is_rename_durable_ = true;
   return save_phase(file_system, RecordPhase::kCompleted).map([&] {
     // If a crash undoes or prevents this, the next start deletes the marker.
-    if (staging_directory_) std::ignore = staging_directory_->remove_file(get_intent_marker_name(record_.id));
+    if (staging_directory_)
+      std::ignore = staging_directory_->remove_file(get_intent_marker_name(record_.id));
   });
 }
 
@@ -273,7 +281,8 @@ TransferResult<bool> PartialFile::recover_rename(FileSystem& file_system,
       *is_renamed_ ? complete_rename(file_system, recovery_->root, evidence.final_directory.get())
                    : withdraw_intent(file_system);
   // The file may have had both names.
-  if (result && *is_renamed_ && staging_directory_) std::ignore = remove_staging_files(*staging_directory_, record_.id);
+  if (result && *is_renamed_ && staging_directory_)
+    std::ignore = remove_staging_files(*staging_directory_, record_.id);
   if (evidence.state != State::kNotRenamed) staging_directory_.reset();
   recovery_.reset();
   return result.map([] { return true; }).map_error(to_receiver_error);

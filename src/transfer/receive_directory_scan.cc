@@ -10,14 +10,17 @@ struct ScanResult {
 
 }  // namespace
 
-void start_receive_directory_scan(TransferContext& context, const TransferTable& table, TaskScope& tasks, TimePoint now) {
+void start_receive_directory_scan(TransferContext& context, const TransferTable& table,
+                                  TaskScope& tasks, TimePoint now) {
   const std::string path = context.settings.receive_directory;
   if (path.empty() || context.settings.is_temporary) return;
   tasks.run_detached_task(
-      [path, staging_paths = context.receive_directory->list_staging_paths(path)](FileSystem& file_system) {
+      [path, staging_paths =
+                 context.receive_directory->list_staging_paths(path)](FileSystem& file_system) {
         ScanResult result{.is_on_mount = file_system.get_mount_depth(path).value_or(0) > 0};
         for (const std::string& directory : staging_paths) {
-          std::ranges::copy(list_intent_markers(file_system, directory), std::back_inserter(result.marked_ids));
+          std::ranges::copy(list_intent_markers(file_system, directory),
+                            std::back_inserter(result.marked_ids));
         }
         return result;
       },
@@ -28,9 +31,11 @@ void start_receive_directory_scan(TransferContext& context, const TransferTable&
         }
         if (!result.is_on_mount) return;
         TaskScope(context.storage, TransferId{std::hash<std::string>()(path)})
-            .run_task([directory = context.receive_directory, path](FileSystem& file_system) {
-              directory->register_directory(file_system, path);
-            }, time);
+            .run_task(
+                [directory = context.receive_directory, path](FileSystem& file_system) {
+                  directory->register_directory(file_system, path);
+                },
+                time);
       },
       now);
 }

@@ -91,7 +91,8 @@ std::string get_intent_marker_name(TransferId id) {
 
 std::vector<TransferId> list_intent_markers(FileSystem& file_system, const std::string& directory) {
   std::vector<TransferId> ids;
-  for (const std::string& name : file_system.list_directory(directory).value_or(std::vector<std::string>())) {
+  for (const std::string& name :
+       file_system.list_directory(directory).value_or(std::vector<std::string>())) {
     if (!name.starts_with(kPartialFilePrefix) || !name.ends_with(kIntentMarkerExtension)) continue;
     std::uint64_t value = 0;
     std::from_chars(&name[kPartialFilePrefix.size()], &name.back(), value, 16);
@@ -160,8 +161,9 @@ Result<RenameEvidence> inspect_rename(FileSystem& file_system, const std::string
     if (directory) {
       const std::string& path = directory->get_path();
       // Only a power loss or a removed card loses a rename, and either ends the mount.
-      const bool is_intact = file_system.has_atomic_rename(path) ||
-                             (record.rename_mount_id != 0 && record.rename_mount_id == file_system.get_mount_id(path));
+      const bool is_intact =
+          file_system.has_atomic_rename(path) ||
+          (record.rename_mount_id != 0 && record.rename_mount_id == file_system.get_mount_id(path));
       evidence.state = is_intact ? State::kRenamed : State::kPossiblyLost;
     }
     return evidence;

@@ -47,13 +47,14 @@ Result<void> synchronize_path(const std::filesystem::path& path, int flags,
 /// On FUSE, syncfs(2) succeeds without reaching the daemon, and a network file system need not pass
 /// it to its server. Before Linux 5.8, it reports no writeback error.
 bool has_reliable_syncfs(const std::filesystem::path& path) {
-  constexpr std::array<std::uint32_t, 6> kLocalTypes{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-      F2FS_SUPER_MAGIC, TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC};
+  constexpr std::array<std::uint32_t, 6> kLocalTypes{EXT4_SUPER_MAGIC,  XFS_SUPER_MAGIC,
+                                                     BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                                                     TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
   struct statfs status {};
   utsname system{};
   return statfs(path.c_str(), &status) == 0 &&
-         std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(status.f_type)) > 0 && uname(&system) == 0 &&
-         strverscmp(std::data(system.release), "5.8") >= 0;
+         std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(status.f_type)) > 0 &&
+         uname(&system) == 0 && strverscmp(std::data(system.release), "5.8") >= 0;
 }
 
 /// Syncs each regular file and directory below `directory`, and then `directory`. Skips the entries
