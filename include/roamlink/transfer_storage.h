@@ -67,6 +67,8 @@ class Directory {
   /// same class of FileSystem.
   virtual Result<void> rename_file(const std::string& name, Directory& target,
                                    const std::string& target_name) = 0;
+  /// Gives the file `name` the second name `link_name`. Not every file system can.
+  virtual Result<void> link_file(const std::string& name, const std::string& link_name) = 0;
   virtual Result<void> remove_file(const std::string& name) = 0;
   /// Makes the entries durable.
   virtual Result<void> sync() = 0;

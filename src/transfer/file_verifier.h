@@ -21,7 +21,7 @@ class FileVerifier {
   /// read. Precondition: `verify_next_part` returned Verdict::kMatches.
   [[nodiscard]] bool is_unchanged() const;
   /// Renames the file within its directory, which does not count as a change.
-  /// Precondition: `is_unchanged()`.
+  /// Precondition: `is_unchanged()` was true just before.
   Result<void> rename_file(const std::string& name);
   [[nodiscard]] const std::string& get_name() const { return name_; }
 

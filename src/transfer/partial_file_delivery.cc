@@ -156,14 +156,7 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
     return renamed;
   };
   if (!verifier.is_unchanged()) return DeliveryStep::kFileChanged;
-  const Result<void> prepared =
-      verifier.get_name() == ready_name
-          ? Result<void>()
-          : verifier.rename_file(ready_name).and_then([&] {
-              return staging_directory_
-                  ->open_file(get_intent_marker_name(record_.id), OpenMode::kWrite)
-                  .map([](const auto& /*file*/) {});
-            });
+  const Result<void> prepared = verifier.get_name() == ready_name ? Result<void>() : create_intent_marker(*staging_directory_, record_.id).and_then([&] { return verifier.rename_file(ready_name); });
   return prepared.and_then([&] { return staging_directory_->sync(); })
       .and_then([&] {
         return create_stored_file(final_directory, get_base_name(delivery_->record.name),

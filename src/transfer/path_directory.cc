@@ -42,6 +42,10 @@ class PathDirectory final : public Directory {
                                     join_path(target.get_path(), target_name));
   }
 
+  Result<void> link_file(const std::string& /*name*/, const std::string& /*link_name*/) override {
+    return make_error(ErrorCode::kUnavailable, fmt::format("{} has no hard links", path_));
+  }
+
   Result<void> remove_file(const std::string& name) override {
     return file_system_.remove_file(join_path(path_, name));
   }

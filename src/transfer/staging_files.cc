@@ -101,6 +101,13 @@ std::vector<TransferId> list_intent_markers(FileSystem& file_system, const std::
   return ids;
 }
 
+Result<void> create_intent_marker(Directory& directory, TransferId id) {
+  const std::string name = get_intent_marker_name(id);
+  // The content has no meaning, and a link is cheaper than a new inode.
+  if (directory.link_file(get_partial_name(id), name)) return {};
+  return directory.open_file(name, OpenMode::kWrite).map([](const auto& /*file*/) {});
+}
+
 Result<void> restore_partial_file(Directory& directory, TransferId id) {
   const std::string ready_name = get_ready_name(id);
   return remove_intent_marker(directory, id)

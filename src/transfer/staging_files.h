@@ -9,7 +9,7 @@
 // partial file, and during its delivery the ready file and the intent marker. All functions block.
 //
 // A file gets its name in four durable steps:
-// 1. The partial file becomes the ready file, and the empty marker is created.
+// 1. The marker is created, and the partial file becomes the ready file.
 // 2. The record enters RecordPhase::kPublishing. That is the intent.
 // 3. The ready file is renamed.
 // 4. The record enters RecordPhase::kCompleted.
@@ -35,6 +35,7 @@ std::vector<TransferId> list_intent_markers(FileSystem& file_system, const std::
 
 /// Returns the directory of `chain` with the partial file or the ready file, or null.
 Result<std::shared_ptr<Directory>> find_staged_file(const DirectoryChain& chain, TransferId id);
+Result<void> create_intent_marker(Directory& directory, TransferId id);
 /// Undoes as much of step 1 as has happened.
 Result<void> restore_partial_file(Directory& directory, TransferId id);
 

@@ -95,6 +95,11 @@ class PosixDirectory final : public Directory {
                         dynamic_cast<PosixDirectory&>(target).make_entry(target_name));
   }
 
+  Result<void> link_file(const std::string& name, const std::string& link_name) override {
+    const int status = linkat(descriptor_->get(), name.c_str(), descriptor_->get(), link_name.c_str(), 0);
+    return check_storage_status(status, "link a file in", path_);
+  }
+
   Result<void> remove_file(const std::string& name) override {
     return remove_entry(make_entry(name));
   }
