@@ -137,6 +137,7 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
   const auto rename_file = [&](const std::string& name) -> Result<void> {
     TransferRecord intent = delivery_->record;
     intent.phase = RecordPhase::kPublishing;
+    intent.source_stamp = 0;
     intent.rename_mount_id = file_system.get_mount_id(staging_directory_->get_path());
     intent.stored_name = join_path(destination.get_relative_path(), name);
     if (intent != record_) {

@@ -163,18 +163,24 @@ Result<RenameEvidence> inspect_rename(FileSystem& file_system, const std::string
       return evidence;
     });
   }
-  return chain.find_entry(get_intent_marker_name(record.id)).map([&](const auto& directory) {
-    evidence.staging_directory = directory;
-    if (directory) {
-      const std::string& path = directory->get_path();
-      // Only a power loss or a removed card loses a rename, and either ends the mount.
-      const bool is_intact =
-          file_system.has_atomic_rename(path) ||
-          (record.rename_mount_id != 0 && record.rename_mount_id == file_system.get_mount_id(path));
-      evidence.state = is_intact ? State::kRenamed : State::kPossiblyLost;
-    }
-    return evidence;
-  });
+  const auto marker_directory = chain.find_entry(get_intent_marker_name(record.id));
+  if (!marker_directory) return tl::unexpected(marker_directory.error());
+  // Only a power loss or a removed card loses a rename, and either ends the mount.
+  const auto has_same_mount = [&](const std::string& path) {
+    return record.rename_mount_id != 0 && record.rename_mount_id == file_system.get_mount_id(path);
+  };
+  if (*marker_directory) {
+    evidence.staging_directory = *marker_directory;
+    const std::string& path = evidence.staging_directory->get_path();
+    const bool is_intact = file_system.has_atomic_rename(path) || has_same_mount(path);
+    evidence.state = is_intact ? State::kRenamed : State::kPossiblyLost;
+  } else if (record.source_stamp != 0 && has_same_mount(root) &&
+             !check_existence(file_system, join_path(root, record.stored_name)).value_or(true)) {
+    // Release 0.3.0 had no marker, and stored the mount id only after the rename.
+    evidence.staging_directory = chain.get_directories().front();
+    evidence.state = State::kRenamed;
+  }
+  return evidence;
 }
 
 }  // namespace roamlink

@@ -254,6 +254,42 @@ INSTANTIATE_TEST_SUITE_P(EachChange, ChangedDirectoryTest,
                          testing::Values(Change::kDelete, Change::kDeleteHiddenFiles,
                                          Change::kRestoreBackup, Change::kRename));
 
+/// The names that a file has after a release without intent markers was killed at its rename.
+enum class LegacyNames : std::uint8_t { kPartial, kFinal, kMoved, kLost };
+
+class LegacyRenameTest : public ReceiverWorld, public testing::TestWithParam<LegacyNames> {};
+
+TEST_P(LegacyRenameTest, FileArrivesOnce) {
+  const TransferId id = interrupt_transfer();
+  VirtualFileSystem& disk = bob.get_disk();
+  TransferRecord record = take_stored_records(bob).at(0).record;
+  const std::string partial_path = get_partial_path(kReceiveDirectory, id);
+  disk.put_file(partial_path, SparseContent(kFileSize, kFileSize));
+  record.acknowledged = hash_prefix(*disk.open_file(partial_path, OpenMode::kRead).value(), kFileSize)->get_digest();
+  record.phase = RecordPhase::kPublishing;
+  record.stored_name = "map";
+  record.source_stamp = disk.get_info(kReceiveDirectory)->inode;
+  if (GetParam() == LegacyNames::kMoved) record.rename_mount_id = disk.get_mount_id(kReceiveDirectory);
+  if (GetParam() != LegacyNames::kPartial) {
+    const char* path = GetParam() == LegacyNames::kFinal ? "/inbox/map" : "/archived";
+    ASSERT_THAT(disk.rename_file(partial_path, path), IsOk());
+  }
+  put_legacy_record(disk, record);
+  bob.start();
+  if (GetParam() == LegacyNames::kLost) {
+    ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+    send_file("map");
+  }
+  ASSERT_TRUE(wait_for_completion());
+  EXPECT_EQ(bob.count_events<FileReceivedEvent>(), 1);
+  EXPECT_EQ(has_received("map", kFileSize), GetParam() != LegacyNames::kMoved);
+  EXPECT_EQ(list_inbox().size(), GetParam() == LegacyNames::kMoved ? 0 : 1);
+  EXPECT_EQ(alice.count_events<TransferDataLostEvent>(), GetParam() == LegacyNames::kLost ? 1 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachState, LegacyRenameTest,
+                         testing::Values(LegacyNames::kPartial, LegacyNames::kFinal, LegacyNames::kMoved, LegacyNames::kLost));
+
 TEST(NonAtomicRenameTest, PowerLossAtEveryOperationLosesNoFile) {
   std::size_t loss_count = 0;
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {

@@ -57,6 +57,10 @@ inline Bytes encode_legacy_slot(const TransferRecord& record, std::uint64_t sequ
     writer.write_sized_bytes(as_byte_view(*text));
   }
   writer.write_bytes(compute_content_hash(writer.get_written()));
+  if (record.phase == RecordPhase::kPublishing) {
+    writer.write(record.rename_mount_id);
+    writer.write_bytes(compute_content_hash(writer.get_written()));
+  }
   if (record.is_legacy || record.direction == TransferDirection::kIncoming) return slot;
   write_all(std::uint8_t{2}, record.submission_index, record.is_inspected, record.is_offered,
             record.is_resubmitted);
