@@ -12,6 +12,8 @@ class Row(NamedTuple):
     """The key within `metric`, if that is a distribution or a map."""
     target: str = ""
     """Empty, or `<=` or `>=`, a space and a number."""
+    is_lower_worse: bool = False
+    """Used only if `target` is empty."""
 
     def get_name(self) -> str:
         return f"{self.metric} {self.statistic}".strip()
@@ -20,6 +22,12 @@ class Row(NamedTuple):
         value = summary.get(self.metric)
         result: float | None = value.get(self.statistic) if value and self.statistic else value
         return result
+
+    def find_worst_value(self, summaries: Sequence[Summary]) -> float | None:
+        """Returns None only if no summary has a value."""
+        values = [value for value in map(self.get_value, summaries) if value is not None]
+        is_lower_worse = self.target.startswith(">=") if self.target else self.is_lower_worse
+        return (min if is_lower_worse else max)(values, default=None)
 
     def is_missed(self, value: float | None) -> bool:
         """A target without a measured value counts as missed."""
@@ -41,22 +49,24 @@ def list_gap_rows(p99_ms: int, max_ms: int | None = None) -> tuple[Row, ...]:
 VIOLATION_ROWS = tuple(
     Row("violations", invariant, "<= 0") for invariant in ("P1", "P2", "P3", "P4", "P5", "liveness")
 )
-RECOVERY_ROWS = (
-    Row("reattach_talking_ms", "p99", "<= 280"),
-    Row("call_setup_ms", "p99", "<= 420"),
-    Row("move_bytes_six_silent_calls", "mean", "<= 1000"),
-    Row("registration_ms", "p99", "<= 300"),
-    Row("registration_ms", "max", "<= 1000"),
-    Row("redundancy_ms", "p99", "<= 1000"),
+REATTACH_ROW = Row("reattach_talking_ms", "p99", "<= 200")
+SETUP_ROW = Row("call_setup_ms", "p99", "<= 420")
+CONTINUITY_ROWS = (
+    *list_gap_rows(60, 300),
+    Row("impaired_span_talking_ms", "p99", "<= 300"),
+    Row("on_time_ratio", "", ">= 0.988"),
 )
 REFERENCE_ROWS = (
-    *list_gap_rows(100, 300),
-    Row("impaired_span_talking_ms", "p99", "<= 300"),
-    Row("lost_frame_count", "p99", "<= 15"),
-    Row("on_time_ratio", "", ">= 0.985"),
+    *CONTINUITY_ROWS,
+    REATTACH_ROW,
+    SETUP_ROW,
     Row("air_byte_ratio", "", "<= 1.6"),
-    Row("check_link_share", "p99", "<= 0.15"),
-    *RECOVERY_ROWS,
+    Row("check_link_share", "p99", "<= 0.08"),
+    Row("registration_new_address_ms", "p99", "<= 300"),
+    Row("registration_removal_ms", "p99"),
+    Row("lost_frame_count", "p99"),
+    Row("move_bytes_six_silent_calls", "mean"),
+    Row("redundancy_ms", "p99"),
 )
 ROWS = (
     Row("audio_gap_talking_ms", "count"),

@@ -38,6 +38,11 @@ struct FrameTotals {
 /// Classifies the stream and adds its gap, span, reattach and setup samples. Returns the name of
 /// its class.
 std::string measure_stream(const AnalysisContext& context, const StreamHistory& history);
+/// Adds the longest gap of an established stream, whatever its class.
+void measure_longest_gap(const AnalysisContext& context, const StreamHistory& history);
+/// Adds the time from `failure_time` until an elastic stream that talks then has its full bitrate.
+void measure_bitrate_recovery(const AnalysisContext& context, const StreamHistory& history,
+                              RunTime failure_time);
 void measure_redundancy(const AnalysisContext& context, const StreamHistory& history);
 /// Counts the frames with no feasible path, and those of them that a crew gateway could carry.
 void measure_pathless_frames(const AnalysisContext& context, const StreamHistory& history);
@@ -51,6 +56,8 @@ void measure_shared_links(const AnalysisContext& context);
 void measure_files(const AnalysisContext& context);
 void measure_registrations(const AnalysisContext& context);
 void measure_resources(const AnalysisContext& context);
+/// The CPU time and bytes of the relays in the fault window, and the CPU time of phones.
+void measure_costs(const AnalysisContext& context);
 
 /// Returns whether the stream's only paths at `time` end at a NAT mapping of the receiver that
 /// changed less than one proof interval before, while that phone neither talked nor listened.

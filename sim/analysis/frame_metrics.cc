@@ -56,6 +56,25 @@ void measure_frame_sizes(const AnalysisContext& context, const StreamHistory& hi
       sum_frame_sizes(context, history, {failures.front(), window.end}, false));
 }
 
+void measure_deliveries(const AnalysisContext& context, const StreamHistory& history) {
+  const CallEndRecord& end = context.record.call_ends[history.get_stream()];
+  Ratio& fault_share = context.summary.ratios["relayed_frame_share"];
+  Ratio& steady_share = context.summary.ratios["relayed_frame_share_steady"];
+  std::uint64_t& late_count = context.summary.counts["frames_past_deadline"];
+  for (const DeliveredFrame& frame : history.get_deliveries()) {
+    if (frame.delay > context.world.scenario.voice.deadline) ++late_count;
+    const Ratio share{frame.path.kind == PathKind::kRelayed ? 1.0 : 0.0, 1};
+    const RunTime time = end.submit_times[frame.index];
+    if (context.get_fault_window().contains(time)) fault_share.add(share);
+    if (context.get_steady_window().contains(time)) steady_share.add(share);
+  }
+  context.summary.counts["closed_call_ends"] += static_cast<std::uint64_t>(
+      std::ranges::count_if(end.closures, [&](const CallClosure& closure) {
+        return closure.connect_time != kEndOfTime &&
+               closure.time < context.world.calls[history.get_stream() / 2].end;
+      }));
+}
+
 /// Returns whether any frame of the fault window crossed a full link.
 bool add_full_queue_bytes(const AnalysisContext& context, const StreamHistory& history,
                           FrameTotals& totals) {
@@ -87,6 +106,7 @@ void measure_frames(const AnalysisContext& context, const StreamHistory& history
   summary.ratios["on_time_ratio_steady"].add(steady.on_time);
   totals.steady_srtp_bytes += steady.srtp_bytes;
   if (context.world.scenario.voice.is_elastic()) measure_frame_sizes(context, history);
+  measure_deliveries(context, history);
 
   const Interval window = context.get_fault_window();
   const auto [on_time, srtp_bytes] = tally_window(context, history, window);

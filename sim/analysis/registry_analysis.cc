@@ -17,6 +17,14 @@ bool has_reported_change(const World& world, const Phone& phone, RunTime time) {
   });
 }
 
+bool has_reported_new_address(const World& world, const Phone& phone, RunTime time) {
+  return std::ranges::any_of(phone.links, [&](const Link& link) {
+    const std::optional<LinkConfig> previous = world.get_link_config(link, time - 1ns);
+    const std::optional<LinkConfig> current = world.get_link_config(link, time);
+    return current && current != previous;
+  });
+}
+
 bool is_online(const World& world, Index phone, RunTime time) {
   return world.phones[phone].is_running(time) && has_core_access(world, phone, time);
 }
@@ -102,9 +110,11 @@ void measure_registrations(const AnalysisContext& context) {
       if (offline_time == time) continue;
       const auto next = std::ranges::upper_bound(registrations, time, {}, &Registration::time);
       const bool is_acknowledged = next != registrations.end() && next->time <= offline_time;
-      context.summary.distributions["registration_ms"].add(
-          {to_milliseconds((is_acknowledged ? next->time : offline_time) - time), index, kNoIndex,
-           time, !is_acknowledged});
+      const Sample sample{to_milliseconds((is_acknowledged ? next->time : offline_time) - time), index, kNoIndex,
+           time, !is_acknowledged};
+      context.summary.distributions["registration_ms"].add(sample);
+      const char* name = has_reported_new_address(world, phone, time) ? "registration_new_address_ms" : "registration_removal_ms";
+      context.summary.distributions[name].add(sample);
     }
     if (liveness_start && registrations.empty() &&
         find_offline_time(world, index, *liveness_start) == world.scenario.duration) {

@@ -31,6 +31,7 @@ class StreamMeter {
       class_name_ = "excluded_not_open_at_fault";
     } else {
       measure_established_stream();
+      measure_longest_gap(context_, history_);
     }
     ++context_.summary.stream_counts[class_name_];
     add_longest_span("impaired_span_steady_ms", context_.get_steady_window());
@@ -120,7 +121,15 @@ class StreamMeter {
       add_sample("audio_gap" + ending, history_.make_sample(gap.get_length(), get_start(gap)));
       add_longest_span("impaired_span" + ending, frame_window);
     }
-    if (is_talking) measure_loss(history_.list_lost_frames(frame_window), window.start);
+    const bool is_refused =
+        std::ranges::any_of(context_.record.call_ends[history_.get_stream()].refusal_times,
+                            [&](RunTime time) { return frame_window.contains(time); });
+    add_sample(is_refused ? "audio_gap_refused_ms" : "audio_gap_admitted_ms",
+               history_.make_sample(gap.get_length(), get_start(gap)));
+    if (is_talking) {
+      measure_loss(history_.list_lost_frames(frame_window), window.start);
+      measure_bitrate_recovery(context_, history_, window.start);
+    }
     measure_recovery(first_frame, gap);
   }
 

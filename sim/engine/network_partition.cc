@@ -4,12 +4,16 @@ namespace roamlink::sim {
 
 NetworkPartition::NetworkPartition(const PartitionContext& context, Index region)
     : Partition(context, context.lookahead),
+      zone_(context.world.get_zone(region)),
       network_(context.world, region, *this),
       lease_checker_(context.world, context.record, get_observer_record()) {}
 
 void NetworkPartition::finish() {
   for (const auto& [link, traffic] : network_.get_link_model().get_shared_traffic()) {
     get_context().record.shared_traffic[link] = traffic;
+  }
+  for (const auto& [link, traffic] : network_.get_link_model().get_shared_copy_traffic()) {
+    get_context().record.shared_copy_traffic[link] = traffic;
   }
 }
 
@@ -27,7 +31,7 @@ void NetworkPartition::handle_event(SimulationEvent event) {
 
 void NetworkPartition::schedule_core_arrival(DatagramPointer datagram, AddressOwner owner,
                                              RunTime time) {
-  send_through_core(std::move(datagram), owner, time);
+  send_through_core(std::move(datagram), owner, time, zone_);
 }
 
 void NetworkPartition::schedule_delivery(DatagramPointer datagram, RunTime time) {

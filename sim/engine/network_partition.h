@@ -25,6 +25,7 @@ class NetworkPartition : public Partition, private NetworkListener {
   void schedule_timer(Index timer, RunTime time) override;
   void handle_drop(const Datagram& datagram, DropCause cause, DropSide side, RunTime now) override;
 
+  Index zone_;
   RegionNetwork network_;
   GatewayTracker gateways_;
   LeaseChecker lease_checker_;

@@ -65,9 +65,11 @@ void Partition::post_event(Partition& target, EventKind kind, Index index, RunTi
                        SimulationEvent{time, next_order_++, kind, index, std::move(datagram)});
 }
 
-void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time) {
+void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time, Index zone) {
   const World& world = get_world();
   const bool is_server = owner.kind == OwnerKind::kServer;
+  core_time += world.get_site_delay(
+      zone, world.get_zone(is_server ? owner.index : world.gateways[owner.index].region));
   post_event(is_server ? *context_.by_server[owner.index]
                        : *context_.by_region[world.gateways[owner.index].region],
              EventKind::kCoreArrival, owner.index,

@@ -66,8 +66,9 @@ class Partition {
   void schedule_event(EventKind kind, Index index, RunTime time);
   void post_event(Partition& target, EventKind kind, Index index, RunTime time,
                   DatagramPointer datagram);
-  /// Passes a datagram that reaches the core at `core_time` to the partition of `owner`.
-  void send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time);
+  /// Passes a datagram that reaches the core of `zone` at `core_time` to the partition of `owner`.
+  void send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time,
+                         Index zone);
   void record_drop(const Datagram& datagram, DropCause cause, RunTime now);
 
   [[nodiscard]] const PartitionContext& get_context() const { return context_; }

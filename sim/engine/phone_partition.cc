@@ -8,6 +8,7 @@ PhonePartition::PhonePartition(const PartitionContext& context, const Fleet& fle
       first_phone_(first_phone),
       network_(*context.by_region[context.world.phones[first_phone].region]),
       traffic_recorder_(context.world, context.record, get_observer_record()),
+      copy_detector_(context.world, context.record),
       timer_times_(end_phone - first_phone, kEndOfTime) {
   for (Index phone = first_phone; phone < end_phone; ++phone) {
     drivers_.emplace_back(
@@ -44,8 +45,9 @@ void PhonePartition::handle_event(SimulationEvent event) {
 
 void PhonePartition::send_datagram(DatagramPointer datagram) {
   traffic_recorder_.observe_send(*datagram);
-  const RunTime now = datagram->origin.send_time;
-  post_event(network_, EventKind::kSend, 0, now, std::move(datagram));
+  datagram->origin.is_copy = copy_detector_.detect_copy(datagram->origin);
+  const RunTime send_time = datagram->origin.send_time;
+  post_event(network_, EventKind::kSend, 0, send_time, std::move(datagram));
 }
 
 }  // namespace roamlink::sim

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/engine/partition.h"
+#include "sim/record/copy_detector.h"
 #include "sim/record/traffic_recorder.h"
 #include "sim/workload/fleet.h"
 #include "sim/workload/phone_driver.h"
@@ -24,6 +25,7 @@ class PhonePartition final : public Partition {
   Index first_phone_;
   Partition& network_;
   TrafficRecorder traffic_recorder_;
+  CopyDetector copy_detector_;
   std::deque<PhoneDriver> drivers_;
   /// The time of the timer event that counts for each phone. Other timer events are obsolete.
   std::vector<RunTime> timer_times_;

@@ -14,12 +14,6 @@ constexpr Duration kMinTimerInterval = 10us;
 constexpr std::size_t kMaxHeldOriginCount = 4096;
 constexpr Duration kMaxHoldTime = 2s;
 
-void add_cpu_time(std::vector<Duration>& series, RunTime now, Duration cost) {
-  const auto bucket = static_cast<std::size_t>(now / kBucketLength);
-  if (series.size() <= bucket) series.resize(bucket + 1);
-  series[bucket] += cost;
-}
-
 /// An old disk is a backup from halfway between the start of the run and the crash.
 RunTime get_backup_time(const ServerOutage& crash) { return crash.interval.start / 2; }
 
@@ -128,7 +122,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
     return;
   }
   idle_time = std::max(idle_time, now_) + pool_.relay_datagram_cost;
-  add_cpu_time(record_.relay_cpu, now_, pool_.relay_datagram_cost);
+  add_to_bucket(record_.relay_cpu, now_, pool_.relay_datagram_cost);
 
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
                           queue_delay);
@@ -138,7 +132,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
   if (packets.size() > 1) {
     const Duration copy_cost = static_cast<int>(packets.size() - 1) * pool_.relay_datagram_cost;
     idle_time += copy_cost;
-    add_cpu_time(record_.relay_cpu, now_, copy_cost);
+    add_to_bucket(record_.relay_cpu, now_, copy_cost);
   }
   // A packet for a device may go to some bindings now and to others after their next proof.
   const bool is_request = !packets.empty();
@@ -185,6 +179,8 @@ void ServerPartition::drain_relay(std::vector<RelayedPacket>& packets, RunTime s
       origin = entry->second;
     }
     origin.is_for_gateway = output->flow.channel != 0;
+    add_to_bucket<std::uint64_t>(record_.relay_bytes, now_,
+                  output->payload.size() + get_ip_overhead(output->flow.remote.get_family()));
     send_datagram(ServerPort::kRelay, output->flow.remote, origin, output->payload, send_time);
   }
 }
@@ -217,7 +213,7 @@ void ServerPartition::run_registry() {
 
 void ServerPartition::charge_registry(Duration cost) {
   registry_idle_time_ += cost;
-  add_cpu_time(record_.registry_cpu, now_, cost);
+  add_to_bucket(record_.registry_cpu, now_, cost);
 }
 
 void ServerPartition::schedule_timer() {
@@ -263,7 +259,7 @@ void ServerPartition::send_datagram(ServerPort port, const SocketAddress& remote
     release_time_ = std::max(release_time_, now_ + pool_.delay_trace->get_delay(now_ + offset));
     send_time += release_time_ - now_;
   }
-  send_through_core(std::move(datagram), *owner, send_time + server_.core_delay);
+  send_through_core(std::move(datagram), *owner, send_time + server_.core_delay, get_world().get_zone(index_));
 }
 
 // A one-way partition drops only what its side sends.

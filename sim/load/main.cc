@@ -75,6 +75,10 @@ Result<void> report_summary(const Json& summary, bool is_json) {
 
 Result<Json> run_world(RunArguments& arguments, sim::World world) {
   RunOptions& options = arguments.options;
+  if (world.scenario.pool.site_delay > Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument, "only roamlink-sim models pool.site_delay_ms");
+  }
+  world.scenario.phone_cpu.reset();  // These phones take real CPU time.
   const bool is_pool_load = world.calls.empty() && world.transfers.empty();
   // The rest of the cores is for the servers, which take a larger part of a registry load.
   const auto core_count = static_cast<int>(count_usable_cores());

@@ -32,6 +32,7 @@ void GatewayTracker::inherit_origin(Datagram& datagram) const {
   if (entry == origins_.end()) return;
   origin.first_hop = entry->second.first_hop;
   origin.has_media = entry->second.has_media;
+  origin.is_copy = entry->second.is_copy;
   origin.is_addressed_to_device = entry->second.is_addressed_to_device;
   origin.connection_id = entry->second.connection_id;
   origin.lease_key = entry->second.lease_key;

@@ -123,6 +123,8 @@ RunTime LinkModel::get_drain_time(Index shared_link, Direction direction) const 
 void LinkModel::add_shared_traffic(Index shared_link, Direction direction, const Datagram& datagram,
                                    RunTime now) {
   add_traffic(shared_traffic_[shared_link][to_underlying(direction)], datagram, now);
+  if (datagram.origin.is_copy)
+    add_traffic(shared_copy_traffic_[shared_link][to_underlying(direction)], datagram, now);
 }
 
 // Time is cut into slots of twice the longest burst. A burst starts in the first half of its slot

@@ -49,6 +49,7 @@ class LinkModel {
   void add_shared_traffic(Index shared_link, Direction direction, const Datagram& datagram,
                           RunTime now);
   [[nodiscard]] const SharedTraffic& get_shared_traffic() const { return shared_traffic_; }
+  [[nodiscard]] const SharedTraffic& get_shared_copy_traffic() const { return shared_copy_traffic_; }
 
  private:
   struct LinkState {
@@ -75,6 +76,7 @@ class LinkModel {
   absl::flat_hash_map<std::uint64_t, LinkState> links_;
   absl::flat_hash_map<Index, std::array<RunTime, 2>> shared_drain_times_;
   SharedTraffic shared_traffic_;
+  SharedTraffic shared_copy_traffic_;
 };
 
 }  // namespace roamlink::sim

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/ids.h"
+#include "crypto/primitives.h"
 #include "sim/world/sampler.h"
 #include "sim/world/world.h"
 
@@ -19,6 +20,7 @@ class PhoneRandom final : public RandomSource {
         counter_(static_cast<std::uint32_t>(random_())) {}
 
   void fill_bytes(MutableByteView output) override {
+    if (output.size() == sizeof(PrivateKey)) ++private_key_count_;
     if (output.size() != sizeof(ConnectionId)) {
       random_.fill_bytes(output);
       return;
@@ -27,6 +29,9 @@ class PhoneRandom final : public RandomSource {
     const std::uint32_t value = (bits >> 10 << 22) | get_mark(phone_) | (bits & 0x3ff);
     std::memcpy(output.data(), &value, sizeof(value));
   }
+
+  /// Each side of a handshake draws one ephemeral key.
+  [[nodiscard]] std::uint64_t get_private_key_count() const { return private_key_count_; }
 
   /// Exact among any 4,096 consecutive phones.
   [[nodiscard]] static bool is_chosen_by(ConnectionId id, Index phone) {
@@ -52,6 +57,7 @@ class PhoneRandom final : public RandomSource {
   SeededRandom random_;
   Index phone_;
   std::uint32_t counter_;
+  std::uint64_t private_key_count_ = 0;
 };
 
 }  // namespace roamlink::sim

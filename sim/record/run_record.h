@@ -16,6 +16,12 @@ namespace roamlink::sim {
   return static_cast<std::size_t>(time / kBucketLength);
 }
 
+template <typename Value>
+void add_to_bucket(std::vector<Value>& series, RunTime time, Value value) {
+  if (series.size() <= get_bucket(time)) series.resize(get_bucket(time) + 1);
+  series[get_bucket(time)] += value;
+}
+
 /// The links that the delivered copy of a frame crossed.
 struct FramePath {
   LinkId sender_link{};
@@ -148,6 +154,12 @@ struct ServerRecord {
   /// CPU time in each bucket of time.
   std::vector<Duration> relay_cpu;
   std::vector<Duration> registry_cpu;
+  std::vector<std::uint64_t> relay_bytes;  ///< The IP bytes that the relay sent in each bucket.
+};
+
+struct PhoneCpuRecord {
+  std::vector<Duration> busy_times;  ///< In each second of the run.
+  std::uint64_t socket_drop_count = 0;
 };
 
 struct RunRecord {
@@ -156,16 +168,21 @@ struct RunRecord {
         transfers(world.transfers.size()),
         lookups(world.lookups.size()),
         phones(world.phones.size()),
+        phone_cpus(world.scenario.phone_cpu ? world.phones.size() : 0),
         shared_traffic(world.shared_links.size()),
+        shared_copy_traffic(world.shared_links.size()),
         servers(world.servers.size()) {}
 
   std::vector<CallEndRecord> call_ends;
   std::vector<TransferRecord> transfers;
   std::vector<LookupRecord> lookups;
   std::vector<PhoneRecord> phones;
+  std::vector<PhoneCpuRecord> phone_cpus;  ///< Empty if phones take no CPU time.
   std::deque<ObserverRecord> observers;
   /// The bytes offered to each shared link, by Direction.
   std::vector<std::array<TrafficSeries, 2>> shared_traffic;
+  /// The part of `shared_traffic` that has `DatagramOrigin::is_copy`.
+  std::vector<std::array<TrafficSeries, 2>> shared_copy_traffic;
   std::vector<ServerRecord> servers;
   /// The heap memory of all Endpoints at the end of the run; 0 if it was not measured.
   std::uint64_t endpoint_heap_bytes = 0;

@@ -237,6 +237,8 @@ struct PoolSettings {
   Duration core_delay = 1ms;
   std::vector<Duration> server_delays;  ///< If not empty, replaces `core_delay`. It repeats.
   std::shared_ptr<const DelayTrace> delay_trace;  ///< Delays what each server sends, if not null.
+  /// If not zero, each zone is a site with a core of its own, this far from the others.
+  Duration site_delay{};
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;
@@ -247,6 +249,17 @@ struct PoolSettings {
   Duration registry_datagram_cost = 10500ns;
   Duration public_key_cost = 250us;
   Duration commit_cost = 106us;
+};
+
+/// The one core that runs each phone's Endpoint. journal/phone-cpu.md has the calibration.
+struct PhoneCpuSettings {
+  Duration wake_cost = 15us;
+  Duration receive_cost = 6us;
+  Duration send_cost = 10us;
+  Duration application_call_cost = 2us;
+  Duration connection_advance_cost = 2us;
+  Duration handshake_cost = 1ms;
+  std::size_t socket_queue_size = 5000;
 };
 
 /// Read only by `roamlink-load`, for a scenario without calls and transfers.
@@ -284,6 +297,8 @@ struct MeasurementSettings {
   /// The longest time without audio while a feasible path exists, however new.
   std::optional<Duration> max_recovery_time;
   std::optional<RunTime> liveness_start;
+  /// Whether relayed paths are feasible through any zone in which every server works.
+  bool assumes_home_in_each_zone = false;
 };
 
 struct Scenario {
@@ -292,6 +307,7 @@ struct Scenario {
   Duration duration{};
   MeasurementSettings measurement;
   PoolSettings pool;
+  std::optional<PhoneCpuSettings> phone_cpu;  ///< If absent, phones take no CPU time.
   RegistryLoadSettings registry_load;
   VoiceSettings voice;
   Duration max_clock_offset = 1'000'000s;

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "crypto/pool_map.h"
+
 namespace roamlink::sim {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr std::size_t kMaxPopulationNameSize = 32;
 constexpr Duration kMinLivenessTime = 3s;
 constexpr Bounds kTimeBounds{0, kMaxDurationSeconds};
 constexpr Bounds kDelayBounds{0, 10'000};
+constexpr Bounds kCostBounds{0, 1e6};
 /// The engine's lookahead is half of the shortest delay, so that cannot be 0.
 constexpr Bounds kPathDelayBounds{0.1, 10'000};
 
@@ -181,6 +184,7 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("core_count", pool.core_count, {2, 256});
   reader.read("core_delay_ms", pool.core_delay, kPathDelayBounds);
   reader.read("server_delays_ms", pool.server_delays, kPathDelayBounds);
+  reader.read("site_delay_ms", pool.site_delay, kDelayBounds);
   read_delay_trace(reader, pool.delay_trace);
   reader.read("fsync_ms", pool.fsync_time, kDelayBounds);
   reader.read("has_ipv6", pool.has_ipv6);
@@ -192,6 +196,16 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("registry_datagram_cost_us", pool.registry_datagram_cost);
   reader.read("public_key_cost_us", pool.public_key_cost);
   reader.read("commit_cost_us", pool.commit_cost);
+}
+
+void read_phone_cpu(TableReader& reader, PhoneCpuSettings& cpu) {
+  reader.read("wake_cost_us", cpu.wake_cost, kCostBounds);
+  reader.read("receive_cost_us", cpu.receive_cost, kCostBounds);
+  reader.read("send_cost_us", cpu.send_cost, kCostBounds);
+  reader.read("application_call_cost_us", cpu.application_call_cost, kCostBounds);
+  reader.read("connection_advance_cost_us", cpu.connection_advance_cost, kCostBounds);
+  reader.read("handshake_cost_us", cpu.handshake_cost, kCostBounds);
+  reader.read("socket_queue_size", cpu.socket_queue_size, {1, 1e6});
 }
 
 void read_registry_load(TableReader& reader, RegistryLoadSettings& load) {
@@ -225,6 +239,7 @@ void read_measurement(TableReader& reader, Duration duration, MeasurementSetting
   reader.read("settle_s", measurement.settle_time, {0, kMaxDurationSeconds});
   reader.read("max_recovery_s", measurement.max_recovery_time, {0, kMaxDurationSeconds});
   reader.read("liveness_start_s", measurement.liveness_start, kTimeBounds);
+  reader.read("assumes_home_in_each_zone", measurement.assumes_home_in_each_zone);
   if (measurement.liveness_start > duration - kMinLivenessTime) measurement.liveness_start.reset();
 }
 
@@ -240,6 +255,14 @@ Scenario read_scenario(const toml::table& document, double scale) {
     read_measurement(reader, scenario.duration, scenario.measurement);
   });
   root.read_table("pool", [&](TableReader& reader) { read_pool(reader, scenario.pool); });
+  if (scenario.measurement.assumes_home_in_each_zone && scenario.pool.zone_count > kHomeServerCount) {
+    root.throw_error("measurement",
+                     fmt::format("assumes_home_in_each_zone needs a pool.zone_count of at most {}",
+                                 kHomeServerCount));
+  }
+  root.read_table("phone_cpu", [&](TableReader& reader) {
+    read_phone_cpu(reader, scenario.phone_cpu.emplace());
+  });
   root.read_table("registry_load",
                   [&](TableReader& reader) { read_registry_load(reader, scenario.registry_load); });
   root.read_table("voice", [&](TableReader& reader) { read_voice(reader, scenario.voice); });

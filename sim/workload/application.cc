@@ -38,24 +38,33 @@ void Application::stop(RunTime now) {
 
 void Application::deliver_datagram(Datagram& datagram, const Instant& now) {
   if (datagram.origin.has_media && datagram.origin.traffic_class != TrafficClass::kFile) {
-    calls_.record_arrival(datagram, now.time);
+    // A wait for the phone's CPU is no delay of the network, so it excuses no loss.
+    calls_.record_arrival(datagram,
+                          context_.world.scenario.phone_cpu ? datagram.arrival_time : now.time);
   }
   context_.endpoint->handle_datagram(
       {datagram.target_end.link, datagram.source}, datagram.payload,
       context_.get_phone().clock.read(std::min(datagram.arrival_time, now.time)), now.local);
 }
 
-void Application::advance(const Instant& now) {
+void Application::run_actions(const Instant& now) {
   while (get_next_action_time() <= now.time) {
     const Action action = context_.actions.top();
     context_.actions.pop();
+    ++call_count_;
     run_action(action, now);
   }
+}
+
+void Application::advance(const Instant& now) {
+  run_actions(now);
+  calls_.end_arrival_batch();
   for (bool has_new_input = true; has_new_input;) {
     context_.endpoint->advance(now.local);
     transfers_.observe_disk(now.time, /*is_forced=*/false);
     has_new_input = false;
     while (const std::optional<Event> event = context_.endpoint->poll_event()) {
+      ++call_count_;
       handle_event(*event, now);
       has_new_input = true;
     }

@@ -20,10 +20,14 @@ class Application {
   void stop(RunTime now);
   /// Passes a datagram to the Endpoint. `advance` must follow.
   void deliver_datagram(Datagram& datagram, const Instant& now);
+  /// Runs the due actions. `advance` must follow, but may do so later.
+  void run_actions(const Instant& now);
   /// Runs the due actions, advances the Endpoint and handles its events.
   void advance(const Instant& now);
   /// Returns the time of the next action. The Endpoint has a timeout of its own.
   [[nodiscard]] RunTime get_next_action_time() const;
+  /// Counts the actions that have run and the events that were handled.
+  [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
 
  private:
   void run_action(const Action& action, const Instant& now);
@@ -35,6 +39,7 @@ class Application {
   ChannelWorkload channel_{context_, calls_};
   TransferWorkload transfers_;
   std::map<LookupId, Index> lookups_;
+  std::uint64_t call_count_ = 0;
 };
 
 }  // namespace roamlink::sim

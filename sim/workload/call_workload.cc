@@ -52,14 +52,19 @@ void CallWorkload::run_action(const Action& action, const Instant& now) {
 
 void CallWorkload::record_arrival(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
-  last_arrival_sender_ = origin.phone;
-  last_arrival_path_ = {origin.path_end.link, datagram.target_end.link, origin.path_kind,
-                        origin.family, datagram.destination.get_family()};
+  if (std::exchange(is_batch_complete_, false)) batch_paths_.clear();
+  batch_paths_.emplace_back(origin.phone, FramePath{origin.path_end.link, datagram.target_end.link, origin.path_kind,
+                        origin.family, datagram.destination.get_family()});
   const Duration delay = now - origin.send_time;
   if (delay > context_.world.scenario.voice.deadline - kSlowArrivalSlack) {
     context_.record.phones[context_.phone].slow_arrivals.push_back(
         {origin.send_time, origin.phone, delay});
   }
+}
+
+const FramePath* CallWorkload::find_arrival_path(Index sender) const {
+  const auto entry = std::ranges::find(batch_paths_, sender, &std::pair<Index, FramePath>::first);
+  return entry == batch_paths_.end() ? nullptr : &entry->second;
 }
 
 void CallWorkload::handle_event(const IncomingCallEvent& event, const Instant& now) {

@@ -17,10 +17,10 @@ class CallWorkload {
   void run_action(const Action& action, const Instant& now);
   /// Notes the path and delay of a voice datagram that is about to be passed to the Endpoint.
   void record_arrival(const Datagram& datagram, RunTime now);
-  /// Returns the path of the last voice datagram if `sender` sent it, else null.
-  [[nodiscard]] const FramePath* find_arrival_path(Index sender) const {
-    return sender == last_arrival_sender_ ? &last_arrival_path_ : nullptr;
-  }
+  /// Makes the next voice datagram the first of a new batch.
+  void end_arrival_batch() { is_batch_complete_ = true; }
+  /// Returns the path of the first voice datagram of `sender` in the last batch, or null.
+  [[nodiscard]] const FramePath* find_arrival_path(Index sender) const;
 
   void handle_event(const IncomingCallEvent& event, const Instant& now);
   void handle_event(const CallConnectedEvent& event, const Instant& now);
@@ -52,8 +52,8 @@ class CallWorkload {
   ApplicationContext& context_;
   std::vector<CallEnd> ends_;  ///< In ascending order of stream.
   absl::flat_hash_map<CallId, Index> end_indexes_;
-  Index last_arrival_sender_ = kNoIndex;
-  FramePath last_arrival_path_;
+  std::vector<std::pair<Index, FramePath>> batch_paths_;  ///< With the sender of each.
+  bool is_batch_complete_ = false;
 };
 
 }  // namespace roamlink::sim

@@ -12,7 +12,7 @@ std::vector<ServerSpec> list_server_specs(const World& world) {
   std::vector<ServerSpec> specs;
   for (Index index = 0; index < world.servers.size(); ++index) {
     ServerSpec spec{.name = world.servers[index].name,
-                    .zone = fmt::format("zone{}", index % pool.zone_count),
+                    .zone = fmt::format("zone{}", world.get_zone(index)),
                     .host = world.servers[index].name + ".invalid"};
     for (const AddressFamily family : kAddressFamilies) {
       if (family == AddressFamily::kIpv6 && !pool.has_ipv6) continue;

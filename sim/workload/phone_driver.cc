@@ -1,6 +1,7 @@
 #include "sim/workload/phone_driver.h"
 
 #include "base/random.h"
+#include "base/work_counter.h"
 
 namespace roamlink::sim {
 namespace {
@@ -22,7 +23,10 @@ PhoneDriver::PhoneDriver(const PhoneObservers& observers, const World& world, In
       send_(std::move(send)),
       identity_(std::move(identity)),
       random_(world.seed, phone),
-      application_(observers, world, phone, storage_.get_file_system()) {}
+      application_(observers, world, phone, storage_.get_file_system()) {
+  if (world.scenario.phone_cpu)
+    cpu_.emplace(*world.scenario.phone_cpu, phone_.links.size(), observers.record.phone_cpus[phone]);
+}
 
 void PhoneDriver::set_time(RunTime now) {
   now_ = {now, phone_.clock.read(now)};
@@ -39,9 +43,12 @@ void PhoneDriver::apply_world(RunTime now) {
   if (is_off && endpoint_) power_off();
   next_timeout_ = kEndOfTime;
   if (!is_running_) return;
+  if (cpu_) cpu_->begin_work(now, get_work_counts());
   if (!endpoint_) power_on();
   report_links();
-  read_queued_datagrams();
+  if (!cpu_) return read_queued_datagrams();
+  cpu_->charge_work(get_work_counts());
+  run_on_cpu();
 }
 
 // The worst order: the timer or an application's thread runs before the sockets are read.
@@ -53,6 +60,12 @@ void PhoneDriver::read_queued_datagrams() {
 }
 
 void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
+  if (cpu_) {
+    if (is_running_ || phone_.is_running(now)) cpu_->queue_datagram(std::move(datagram), now);
+    if (!is_running_) return;
+    set_time(now);
+    return run_on_cpu();
+  }
   if (!is_running_) {
     datagram.arrival_time = std::min(datagram.arrival_time, now);
     if (phone_.is_running(now)) queued_datagrams_.push_back(std::move(datagram));
@@ -66,11 +79,43 @@ void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
 void PhoneDriver::handle_timeout(RunTime now) {
   if (now < next_timeout_) return;
   set_time(now);
+  if (cpu_) return run_on_cpu();
   advance();
 }
 
+WorkCounts PhoneDriver::get_work_counts() const {
+  return {application_.get_call_count(), connection_advance_count, random_.get_private_key_count()};
+}
+
+// Applications keep their schedule on a busy CPU, so that the frames that it delays count as lost.
+void PhoneDriver::run_on_cpu() {
+  const bool is_busy = now_.time < cpu_->get_idle_time();
+  cpu_->begin_work(now_.time, get_work_counts());
+  if (is_busy) {
+    application_.run_actions(now_);
+  } else {
+    cpu_->read_batch([this](Datagram& datagram) { application_.deliver_datagram(datagram, now_); });
+    advance();
+  }
+  cpu_->charge_work(get_work_counts());
+  const RunTime due_time = is_busy || cpu_->has_queued_datagrams() ? now_.time : next_timeout_;
+  next_timeout_ =
+      std::min(std::max(due_time, cpu_->get_idle_time()), application_.get_next_action_time());
+}
+
 void PhoneDriver::send_datagram(const Route& route, TrafficClass traffic_class, ByteView payload) {
-  send_(make_phone_datagram(world_, index_, route, traffic_class, payload, now_.time));
+  RunTime send_time = now_.time;
+  if (cpu_) {
+    cpu_->charge_work(get_work_counts());
+    send_time = cpu_->charge_send();
+    // The socket does not outlive its address or its process.
+    const Link& link = phone_.links.at(to_underlying(route.link));
+    if (link.get_epoch(send_time).addresses != link.get_epoch(now_.time).addresses ||
+        !phone_.is_running(send_time)) {
+      return;
+    }
+  }
+  send_(make_phone_datagram(world_, index_, route, traffic_class, payload, send_time));
 }
 
 std::optional<Bytes> PhoneDriver::load_value(std::string_view key) {
@@ -92,6 +137,7 @@ void PhoneDriver::power_on() {
 void PhoneDriver::power_off() {
   endpoint_.reset();
   queued_datagrams_.clear();
+  if (cpu_) cpu_->clear_sockets();
   storage_.discard_tasks();
   storage_.get_file_system().lose_power(generate_random<std::uint64_t>(random_));
   application_.stop(now_.time);
@@ -101,6 +147,10 @@ void PhoneDriver::report_links() {
   for (std::size_t link = 0; link < phone_.links.size(); ++link) {
     std::optional<LinkConfig> config = world_.get_link_config(phone_.links[link], now_.time);
     if (config == reported_links_[link]) continue;
+    if (cpu_ && reported_links_[link] &&
+        (!config || config->addresses != reported_links_[link]->addresses)) {
+      cpu_->clear_socket(static_cast<LinkId>(link));
+    }
     if (config) {
       // Every configuration of a World is valid, so an error is a defect.
       endpoint_->add_link(static_cast<LinkId>(link), *config, now_.local)

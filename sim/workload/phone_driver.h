@@ -6,6 +6,7 @@
 #include "platform/io/clock_monitors.h"
 #include "sim/record/phone_random.h"
 #include "sim/workload/application.h"
+#include "sim/workload/phone_cpu.h"
 #include "virtual_storage/virtual_transfer_storage.h"
 
 namespace roamlink::sim {
@@ -14,7 +15,8 @@ namespace roamlink::sim {
 /// changes, and suspends or powers off as the World says. Reads no clock.
 class PhoneDriver final : private DatagramSink, private StateCache {
  public:
-  /// Receives what the Endpoint sends. It must not call back into the driver.
+  /// Receives what the Endpoint sends, with a send time that is in the future while the phone's
+  /// CPU is busy. It must not call back into the driver.
   using SendFunction = std::function<void(DatagramPointer datagram)>;
 
   PhoneDriver(const PhoneObservers& observers, const World& world, Index phone,
@@ -23,7 +25,8 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   /// Brings the power state and the reported links up to date. Call it at each of
   /// `Phone::list_change_times`.
   void apply_world(RunTime now);
-  /// Queues the datagram during a stall, and ignores it while the phone is suspended or off.
+  /// Queues the datagram during a stall or while the CPU is busy, and ignores it while the phone is
+  /// suspended or off.
   void deliver_datagram(Datagram& datagram, RunTime now);
   /// Runs due timers and actions. Does nothing before `get_next_timeout()`.
   void handle_timeout(RunTime now);
@@ -41,6 +44,9 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   void power_off();
   void report_links();
   void read_queued_datagrams();
+  [[nodiscard]] WorkCounts get_work_counts() const;
+  /// Runs one iteration of the event loop on `cpu_`, or only the due actions while it is busy.
+  void run_on_cpu();
   void advance();
   void trace_paths();
 
@@ -54,7 +60,8 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   SuspendDetector suspend_detector_;
   RunTime next_timeout_ = kEndOfTime;
   bool is_running_ = false;
-  std::vector<Datagram> queued_datagrams_;
+  std::optional<PhoneCpu> cpu_;
+  std::vector<Datagram> queued_datagrams_;  ///< Unused if `cpu_` has a value.
   std::uint32_t overdue_timeout_count_ = 0;
 
   std::shared_ptr<const DeviceIdentity> identity_;

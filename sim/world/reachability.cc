@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <span>
 #include <utility>
 
 #include "crypto/pool_map.h"
@@ -29,11 +30,26 @@ bool can_traverse_nats(const World& world, Index first, Index second) {
   return stricter != NatType::kSymmetric || weaker < NatType::kPortRestricted;
 }
 
+Index get_phone_zone(const World& world, Index phone) {
+  return world.get_zone(world.phones[phone].region);
+}
+
+/// Returns the detour through the worst server of the best zone. `detours` is indexed by server.
+Duration find_best_zone_detour(const World& world, std::span<const Duration> detours) {
+  std::vector<Duration> worst_detours(std::min(world.scenario.pool.zone_count, detours.size()));
+  for (Index server = 0; server < detours.size(); ++server) {
+    Duration& worst_detour = worst_detours[world.get_zone(server)];
+    worst_detour = std::max(worst_detour, detours[server]);
+  }
+  return std::ranges::min(worst_detours);
+}
+
 struct LinkPair {
   LinkId sender_link;
   LinkId receiver_link;
   const LinkEpoch& sender;
   const LinkEpoch& receiver;
+  Duration site_delay;  ///< Of a direct path.
 };
 
 void append_core_paths(const World& world, const LinkPair& pair,
@@ -51,7 +67,7 @@ void append_core_paths(const World& world, const LinkPair& pair,
       const bool uses_ipv6 =
           sender_family == AddressFamily::kIpv6 || receiver_family == AddressFamily::kIpv6;
       if (!is_direct && (!relay_detour || (uses_ipv6 && !pool.has_ipv6))) continue;
-      const Duration detour = is_direct ? Duration::zero() : relay_detour.value_or(0s);
+      const Duration detour = is_direct ? pair.site_delay : relay_detour.value_or(0s);
       paths.push_back(
           {.kind = is_direct ? PathKind::kDirect : PathKind::kRelayed,
            .sender = {pair.sender_link, sender_gateway},
@@ -67,20 +83,26 @@ void append_core_paths(const World& world, const LinkPair& pair,
 
 std::optional<Duration> find_relay_detour(const World& world, Index sender, Index receiver,
                                           RunTime time) {
-  absl::InlinedVector<Duration, 32> delays;
+  absl::InlinedVector<Duration, 32> detours;  // By server; kEndOfTime if it cannot relay.
   for (Index server = 0; server < world.servers.size(); ++server) {
-    if (can_relay(world.servers[server], time) &&
-        !is_separated(world, {sender}, {server, true}, time) &&
-        !is_separated(world, {receiver}, {server, true}, time)) {
-      delays.push_back(world.servers[server].core_delay);
-    }
+    const bool is_usable = can_relay(world.servers[server], time) &&
+                           !is_separated(world, {sender}, {server, true}, time) &&
+                           !is_separated(world, {receiver}, {server, true}, time);
+    const Index zone = world.get_zone(server);
+    detours.push_back(is_usable ? world.get_site_delay(get_phone_zone(world, sender), zone) +
+                                      2 * world.servers[server].core_delay +
+                                      world.get_site_delay(zone, get_phone_zone(world, receiver))
+                                : kEndOfTime);
   }
+  const Duration zone_detour = world.scenario.measurement.assumes_home_in_each_zone
+                                   ? find_best_zone_detour(world, detours)
+                                   : kEndOfTime;
   // The home servers can be any, so the nearest ones may be exactly the others.
   const std::size_t other_count =
       world.servers.size() - std::min(kHomeServerCount, world.servers.size());
-  if (delays.size() <= other_count) return std::nullopt;
-  std::ranges::sort(delays);
-  return 2 * delays[other_count];
+  std::ranges::sort(detours);
+  const Duration detour = std::min(detours[other_count], zone_detour);
+  return detour == kEndOfTime ? std::nullopt : std::optional(detour);
 }
 
 PathList list_paths(const World& world, Index sender, Index receiver, RunTime time) {
@@ -89,11 +111,13 @@ PathList list_paths(const World& world, Index sender, Index receiver, RunTime ti
   const std::vector<Link>& receiver_links = world.phones[receiver].links;
   const std::optional<Duration> relay_detour = find_relay_detour(world, sender, receiver, time);
   const bool shares_core = !is_separated(world, {sender}, {receiver}, time);
+  const Duration site_delay =
+      world.get_site_delay(get_phone_zone(world, sender), get_phone_zone(world, receiver));
   for (std::size_t sender_link = 0; sender_link < sender_links.size(); ++sender_link) {
     for (std::size_t receiver_link = 0; receiver_link < receiver_links.size(); ++receiver_link) {
       const LinkPair pair{static_cast<LinkId>(sender_link), static_cast<LinkId>(receiver_link),
                           sender_links[sender_link].get_epoch(time),
-                          receiver_links[receiver_link].get_epoch(time)};
+                          receiver_links[receiver_link].get_epoch(time), site_delay};
       if (!pair.sender.is_working() || !pair.receiver.is_working()) continue;
       const Index lan = pair.sender.lan;
       if (lan != kNoIndex && lan == pair.receiver.lan && !world.lans[lan].is_isolated) {

@@ -238,6 +238,14 @@ struct World {
   [[nodiscard]] Duration get_uplink_delay(const LinkEpoch& epoch) const {
     return epoch.core_delay + get_profile(epoch).uplink_extra_delay;
   }
+  /// Regions, like servers, belong to the zones in turn.
+  [[nodiscard]] Index get_zone(Index region_or_server) const {
+    return static_cast<Index>(region_or_server % scenario.pool.zone_count);
+  }
+  /// Returns the one-way delay between the cores of two zones.
+  [[nodiscard]] Duration get_site_delay(Index first_zone, Index second_zone) const {
+    return first_zone == second_zone ? Duration::zero() : scenario.pool.site_delay;
+  }
   /// Returns what the operating system reports for a link, or nothing while it is reported down.
   [[nodiscard]] std::optional<LinkConfig> get_link_config(const Link& link, RunTime time) const;
   /// Returns whether a CorePartition drops what `source` sends to `target`.

@@ -209,7 +209,7 @@ void SocketPartition::pass_to_gateway(sim::DatagramPointer datagram, sim::RunTim
       sim::find_address_owner(world, datagram->destination);
   if (owner && owner->kind == sim::OwnerKind::kGateway &&
       get_context().by_region[world.gateways[owner->index].region] != nullptr) {
-    send_through_core(std::move(datagram), *owner, time);
+    send_through_core(std::move(datagram), *owner, time, /*zone=*/0);
   }
 }
 
