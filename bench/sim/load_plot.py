@@ -14,7 +14,9 @@ ON_TIME_ROW = Row("on_time_ratio", is_lower_worse=True)
 FRAME_INTERVAL_MS = 20
 
 
-def write_load_plot(sweeps: Mapping[str, Mapping[float, Sequence[Summary]]], title: str, path: Path) -> None:
+def write_load_plot(
+    sweeps: Mapping[str, Mapping[float, Sequence[Summary]]], title: str, path: Path
+) -> None:
     """`sweeps` has the summaries of each case by load. The worst seed is plotted."""
     figure = Figure(figsize=(10, 4.2), layout="constrained")
     gap_axes, on_time_axes = figure.subplots(1, 2)

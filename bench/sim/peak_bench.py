@@ -1,4 +1,4 @@
-"""Runs the peak suite in the simulator, and prints the worst seed's figures beside their targets."""
+"""Runs the peak suite in the simulator, and prints the worst seed beside each target."""
 
 import argparse
 import json
@@ -19,7 +19,7 @@ from bench.sim.simulator_runs import Summary, run_scenario
 DEFAULT_SCALE = 0.0125
 QUICK_SCALE = 0.00625
 DEFAULT_RUN_COUNT = 3
-# Runs side by side are faster than threads in one run, but large runs need too much memory for that.
+# Runs side by side are faster than threads in one run, but large runs exhaust the memory.
 MIN_THREADS_AT_FULL_SCALE = 16
 
 
@@ -123,13 +123,17 @@ def run_tasks(tasks: Sequence[Task], arguments: argparse.Namespace) -> Iterator[
         # The slow cases start first, so that no core is idle at the end.
         futures = {
             task: {
-                name: [executor.submit(run_seed, task, variant, seed, thread_count) for seed in seeds]
+                name: [
+                    executor.submit(run_seed, task, variant, seed, thread_count) for seed in seeds
+                ]
                 for name, variant in variants.items()
             }
             for task in sorted(tasks, key=lambda task: not CASES[task.case].is_slow)
         }
         for task in tasks:
-            summaries = {name: [run.result() for run in runs] for name, runs in futures[task].items()}
+            summaries = {
+                name: [run.result() for run in runs] for name, runs in futures[task].items()
+            }
             yield CaseResult(task.case, task.scale, task.load, summaries)
     finally:
         executor.shutdown(cancel_futures=True)
@@ -154,7 +158,9 @@ def run_suite(arguments: argparse.Namespace) -> None:
     results = []
     for result in run_tasks(list_tasks(arguments), arguments):
         results.append(result)
-        lines = map(json.dumps, list_json_records(result)) if arguments.json else format_targets(result)
+        lines = (
+            map(json.dumps, list_json_records(result)) if arguments.json else format_targets(result)
+        )
         for line in lines:
             print(line, flush=True)
     if not arguments.json:

@@ -58,13 +58,18 @@ def format_targets(result: CaseResult) -> Iterator[str]:
     if not result.get_rows():
         return
     title = f"{result.case}, scale {result.scale:g}".ljust(METRIC_WIDTH + 2)
-    yield f"\n{title}{'target':<9}" + "".join(f"{name:>10}{'':10}" for name in result.summaries).rstrip()
+    yield (
+        f"\n{title}{'target':<9}"
+        + "".join(f"{name:>10}{'':10}" for name in result.summaries).rstrip()
+    )
     for row in result.get_rows():
         cells = "".join(format_verdict(row, summaries) for summaries in result.summaries.values())
         yield f"  {row.get_name():<{METRIC_WIDTH}}{row.target:<9}{cells}".rstrip()
     for variant, summaries in result.summaries.items():
         for summary in summaries:
-            counts = ", ".join(f"{name} {count}" for name, count in summary["violations_by_check"].items())
+            counts = ", ".join(
+                f"{name} {count}" for name, count in summary["violations_by_check"].items()
+            )
             if counts:
                 yield f"  {variant}, seed {summary['seed']}: {counts}"
 
@@ -85,7 +90,9 @@ def format_overview(results: Sequence[CaseResult]) -> Iterator[str]:
         rows = {row.get_name(): row for row in result.get_rows()}
         name = result.case if result.load is None else f"{result.case} {result.load}"
         for variant, summaries in result.summaries.items():
-            cells = [format_cell(rows.get(row.get_name(), row), summaries) for row in COLUMNS.values()]
+            cells = [
+                format_cell(rows.get(row.get_name(), row), summaries) for row in COLUMNS.values()
+            ]
             verdicts = result.list_verdicts(variant)
             yield format_line(f"{variant} {name}", [*cells, f"{sum(verdicts)}/{len(verdicts)}"])
     for variant in results[0].summaries:
@@ -97,7 +104,11 @@ def list_json_records(result: CaseResult) -> Iterator[Summary]:
     for variant, summaries in result.summaries.items():
         for summary in summaries:
             targets = {
-                row.get_name(): {"target": row.target, "value": value, "is_missed": row.is_missed(value)}
+                row.get_name(): {
+                    "target": row.target,
+                    "value": value,
+                    "is_missed": row.is_missed(value),
+                }
                 for row in result.get_rows()
                 for value in [row.get_value(summary)]
                 if row.target

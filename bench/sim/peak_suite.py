@@ -60,12 +60,25 @@ REFUSAL_ROWS = (
     Row("audio_gap_refused_ms", "p99"),
     Row("audio_gap_admitted_ms", "p99"),
 )
-COST_ROWS = (*RELAY_ROWS, Row("phone_cores", "max"), Row("memory_bytes_per_connection", "", "<= 10000"))
+COST_ROWS = (
+    *RELAY_ROWS,
+    Row("phone_cores", "max"),
+    Row("memory_bytes_per_connection", "", "<= 10000"),
+)
 HARD_CASE_ROWS = list_audio_rows(100, 300, 0.987)
-MANY_PAIRS_ROWS = (*list_audio_rows(140, None, 0.98), Row("check_bits_per_s", "", "<= 200"), SETUP_ROW)
+MANY_PAIRS_ROWS = (
+    *list_audio_rows(140, None, 0.98),
+    Row("check_bits_per_s", "", "<= 200"),
+    SETUP_ROW,
+)
 HARD_NETWORK_ROWS = list_audio_rows(200, None, 0.98)
 # A server's fault also reaches streams whose links did not fail.
-HARD_POOL_ROWS = (*list_audio_rows(140, None, 0.98), *RECOVERY_ROWS, Row("audio_gap_not_hit_ms", "p99"), *RELAY_ROWS)
+HARD_POOL_ROWS = (
+    *list_audio_rows(140, None, 0.98),
+    *RECOVERY_ROWS,
+    Row("audio_gap_not_hit_ms", "p99"),
+    *RELAY_ROWS,
+)
 DISPATCHER_CASE = Case(
     (
         Row("reattach_ms", "max", "<= 300"),
@@ -93,7 +106,10 @@ def list_overload_rows(on_time_ratio: float) -> tuple[Row, ...]:
 CASES = {
     "peak_tower_failure": Case((*REFERENCE_ROWS, *COST_ROWS)),
     "peak_wifi_failure": Case((*HARD_CASE_ROWS, SETUP_ROW)),
-    "peak_all_talking": Case((*(row for row in HARD_CASE_ROWS if row.metric != "audio_gap_starting_ms"), *RECOVERY_ROWS), is_slow=True),
+    "peak_all_talking": Case(
+        (*(row for row in HARD_CASE_ROWS if row.metric != "audio_gap_starting_ms"), *RECOVERY_ROWS),
+        is_slow=True,
+    ),
     "peak_36_pairs": Case(MANY_PAIRS_ROWS),
     "peak_36_pairs_loaded": Case(MANY_PAIRS_ROWS),
     "peak_nat_rebind": Case((*HARD_NETWORK_ROWS, *RECOVERY_ROWS)),
@@ -127,9 +143,13 @@ CASES = {
     "peak_overload_fixed": Case((*list_overload_rows(0.8), *RECOVERY_ROWS)),
     "peak_distant_relays": Case(HARD_POOL_ROWS),
     "peak_jitter": Case((*list_audio_rows(140, None, 0.98), *RECOVERY_ROWS)),
-    "peak_jitter_20ms": Case((Row("audio_gap_talking_ms", "p99"), Row("on_time_ratio", is_lower_worse=True))),
+    "peak_jitter_20ms": Case(
+        (Row("audio_gap_talking_ms", "p99"), Row("on_time_ratio", is_lower_worse=True))
+    ),
     "peak_zone_pause": Case(HARD_POOL_ROWS),
-    "peak_pool_restart": Case((Row("audio_gap_any_class_ms", "max", f"<= {POOL_OUTAGE_MS + 500}"), *RECOVERY_ROWS)),
+    "peak_pool_restart": Case(
+        (Row("audio_gap_any_class_ms", "max", f"<= {POOL_OUTAGE_MS + 500}"), *RECOVERY_ROWS)
+    ),
     "peak_three_sites": Case(HARD_POOL_ROWS),
     "dispatcher_outage": DISPATCHER_CASE,
     "dispatcher_move": DISPATCHER_CASE,

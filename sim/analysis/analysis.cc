@@ -32,7 +32,8 @@ Summary analyze_run(const World& world, const RunRecord& record) {
        {"audio_gap_ms", "audio_gap_talking_ms", "audio_gap_starting_ms", "impaired_span_ms",
         "impaired_span_talking_ms", "impaired_span_starting_ms", "lost_frame_count",
         "gap_recovery_ms", "file_stall_ms", "reattach_ms", "reattach_talking_ms",
-        "check_link_share", "move_bytes", "registration_ms", "registration_new_address_ms", "registration_removal_ms", "redundancy_ms", "call_setup_ms"}) {
+        "check_link_share", "move_bytes", "registration_ms", "registration_new_address_ms",
+        "registration_removal_ms", "redundancy_ms", "call_setup_ms"}) {
     summary.distributions[name];
   }
   for (const ObserverRecord& observer : record.observers)

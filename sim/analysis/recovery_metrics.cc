@@ -27,10 +27,9 @@ void measure_longest_gap(const AnalysisContext& context, const StreamHistory& hi
   for (const Gap& gap : history.list_gaps(window)) {
     const Duration length =
         kFrameInterval *
-        std::ranges::count_if(submit_times.subspan(gap.first_frame, gap.frame_count),
-                              [&](RunTime time) {
-                                return has_working_links(context.world, history, time);
-                              });
+        std::ranges::count_if(
+            submit_times.subspan(gap.first_frame, gap.frame_count),
+            [&](RunTime time) { return has_working_links(context.world, history, time); });
     if (length <= longest) continue;
     longest = length;
     start = submit_times[gap.first_frame];

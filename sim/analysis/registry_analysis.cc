@@ -110,10 +110,12 @@ void measure_registrations(const AnalysisContext& context) {
       if (offline_time == time) continue;
       const auto next = std::ranges::upper_bound(registrations, time, {}, &Registration::time);
       const bool is_acknowledged = next != registrations.end() && next->time <= offline_time;
-      const Sample sample{to_milliseconds((is_acknowledged ? next->time : offline_time) - time), index, kNoIndex,
-           time, !is_acknowledged};
+      const Sample sample{to_milliseconds((is_acknowledged ? next->time : offline_time) - time),
+                          index, kNoIndex, time, !is_acknowledged};
       context.summary.distributions["registration_ms"].add(sample);
-      const char* name = has_reported_new_address(world, phone, time) ? "registration_new_address_ms" : "registration_removal_ms";
+      const char* name = has_reported_new_address(world, phone, time)
+                             ? "registration_new_address_ms"
+                             : "registration_removal_ms";
       context.summary.distributions[name].add(sample);
     }
     if (liveness_start && registrations.empty() &&

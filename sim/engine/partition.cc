@@ -65,7 +65,8 @@ void Partition::post_event(Partition& target, EventKind kind, Index index, RunTi
                        SimulationEvent{time, next_order_++, kind, index, std::move(datagram)});
 }
 
-void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time, Index zone) {
+void Partition::send_through_core(DatagramPointer datagram, AddressOwner owner, RunTime core_time,
+                                  Index zone) {
   const World& world = get_world();
   const bool is_server = owner.kind == OwnerKind::kServer;
   core_time += world.get_site_delay(

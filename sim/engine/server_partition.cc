@@ -179,8 +179,9 @@ void ServerPartition::drain_relay(std::vector<RelayedPacket>& packets, RunTime s
       origin = entry->second;
     }
     origin.is_for_gateway = output->flow.channel != 0;
-    add_to_bucket<std::uint64_t>(record_.relay_bytes, now_,
-                  output->payload.size() + get_ip_overhead(output->flow.remote.get_family()));
+    add_to_bucket<std::uint64_t>(
+        record_.relay_bytes, now_,
+        output->payload.size() + get_ip_overhead(output->flow.remote.get_family()));
     send_datagram(ServerPort::kRelay, output->flow.remote, origin, output->payload, send_time);
   }
 }
@@ -259,7 +260,8 @@ void ServerPartition::send_datagram(ServerPort port, const SocketAddress& remote
     release_time_ = std::max(release_time_, now_ + pool_.delay_trace->get_delay(now_ + offset));
     send_time += release_time_ - now_;
   }
-  send_through_core(std::move(datagram), *owner, send_time + server_.core_delay, get_world().get_zone(index_));
+  send_through_core(std::move(datagram), *owner, send_time + server_.core_delay,
+                    get_world().get_zone(index_));
 }
 
 // A one-way partition drops only what its side sends.

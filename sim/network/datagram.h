@@ -49,7 +49,7 @@ struct DatagramOrigin {
   AddressFamily family{};
   TrafficClass traffic_class{};
   bool has_media = false;
-  bool is_copy = false;  ///< Voice without a frame that is sent for the first time.
+  bool is_copy = false;                 ///< Voice without a frame that is sent for the first time.
   bool is_addressed_to_device = false;  ///< To all bindings of a device, not to one.
   /// From the cleartext header, if the datagram carries a packet under connection keys.
   std::optional<ConnectionId> connection_id;

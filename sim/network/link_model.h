@@ -49,7 +49,9 @@ class LinkModel {
   void add_shared_traffic(Index shared_link, Direction direction, const Datagram& datagram,
                           RunTime now);
   [[nodiscard]] const SharedTraffic& get_shared_traffic() const { return shared_traffic_; }
-  [[nodiscard]] const SharedTraffic& get_shared_copy_traffic() const { return shared_copy_traffic_; }
+  [[nodiscard]] const SharedTraffic& get_shared_copy_traffic() const {
+    return shared_copy_traffic_;
+  }
 
  private:
   struct LinkState {

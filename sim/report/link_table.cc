@@ -45,8 +45,10 @@ std::vector<std::string> format_link_loads(const World& world, const RunRecord& 
     lines.push_back(fmt::format(
         "{} of region {}: percent of its rate, nominally {:.2f} Mbit/s, uplink | downlink",
         world.scenario.link_profiles[link.profile].name, link.region, link.bits_per_second / 1e6));
-    lines.push_back(fmt::format("{0:>7}{1}{2:>6} |{1}{2:>6}", "s",
-                                fmt::format(" voice  copy{:>6.5}", fmt::join(std::span(kTrafficClassNames).subspan(1), "")), "all"));
+    lines.push_back(fmt::format(
+        "{0:>7}{1}{2:>6} |{1}{2:>6}", "s",
+        fmt::format(" voice  copy{:>6.5}", fmt::join(std::span(kTrafficClassNames).subspan(1), "")),
+        "all"));
     for (RunTime time = world.scenario.measurement.steady_start;
          time + kRowLength <= world.scenario.duration; time += kRowLength) {
       lines.push_back(fmt::format("{:7.1f}{} |{}", to_seconds(time),

@@ -255,7 +255,8 @@ Scenario read_scenario(const toml::table& document, double scale) {
     read_measurement(reader, scenario.duration, scenario.measurement);
   });
   root.read_table("pool", [&](TableReader& reader) { read_pool(reader, scenario.pool); });
-  if (scenario.measurement.assumes_home_in_each_zone && scenario.pool.zone_count > kHomeServerCount) {
+  if (scenario.measurement.assumes_home_in_each_zone &&
+      scenario.pool.zone_count > kHomeServerCount) {
     root.throw_error("measurement",
                      fmt::format("assumes_home_in_each_zone needs a pool.zone_count of at most {}",
                                  kHomeServerCount));

@@ -53,8 +53,9 @@ void CallWorkload::run_action(const Action& action, const Instant& now) {
 void CallWorkload::record_arrival(const Datagram& datagram, RunTime now) {
   const DatagramOrigin& origin = datagram.origin;
   if (std::exchange(is_batch_complete_, false)) batch_paths_.clear();
-  batch_paths_.emplace_back(origin.phone, FramePath{origin.path_end.link, datagram.target_end.link, origin.path_kind,
-                        origin.family, datagram.destination.get_family()});
+  batch_paths_.emplace_back(
+      origin.phone, FramePath{origin.path_end.link, datagram.target_end.link, origin.path_kind,
+                              origin.family, datagram.destination.get_family()});
   const Duration delay = now - origin.send_time;
   if (delay > context_.world.scenario.voice.deadline - kSlowArrivalSlack) {
     context_.record.phones[context_.phone].slow_arrivals.push_back(

@@ -19,7 +19,7 @@ void PhoneCpu::begin_work(RunTime now, const WorkCounts& counts) {
 
 void PhoneCpu::charge_work(const WorkCounts& counts) {
   const WorkCounts previous = std::exchange(charged_counts_, counts);
-  const auto get_cost = [&](std::uint64_t WorkCounts::* count, Duration unit_cost) {
+  const auto get_cost = [&](std::uint64_t WorkCounts::*count, Duration unit_cost) {
     return static_cast<Duration::rep>(counts.*count - previous.*count) * unit_cost;
   };
   charge_time(get_cost(&WorkCounts::application_call_count, settings_.application_call_cost) +

@@ -25,7 +25,8 @@ PhoneDriver::PhoneDriver(const PhoneObservers& observers, const World& world, In
       random_(world.seed, phone),
       application_(observers, world, phone, storage_.get_file_system()) {
   if (world.scenario.phone_cpu)
-    cpu_.emplace(*world.scenario.phone_cpu, phone_.links.size(), observers.record.phone_cpus[phone]);
+    cpu_.emplace(*world.scenario.phone_cpu, phone_.links.size(),
+                 observers.record.phone_cpus[phone]);
 }
 
 void PhoneDriver::set_time(RunTime now) {

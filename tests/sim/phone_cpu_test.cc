@@ -64,7 +64,7 @@ TEST(PhoneCpuTest, HandshakeCostDelaysTheFirstFrame) {
 }
 
 TEST(PhoneCpuTest, FramesThatAnOverloadedPhoneDelaysAreLostAndViolateP2) {
-  const TestRun run({"phone_cpu.connection_advance_cost_us=150000"});
+  const TestRun run({"phone_cpu.connection_advance_cost_us=150000", "voice.start_s=8"});
   const CallEndRecord& caller = run.record.call_ends[0];
   EXPECT_EQ(std::ranges::count_if(caller.submit_times, [](RunTime time) { return time >= 10s; }),
             500);

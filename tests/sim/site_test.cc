@@ -6,10 +6,10 @@ namespace {
 TEST(SiteTest, DirectAndRelayedFramesCrossTheDistanceBetweenSites) {
   // One phone is in region 0, with the only server, and the other in region 1.
   for (const auto& [nat, delay_ms] : {std::pair{"port_restricted", 30}, {"symmetric", 32}}) {
-    const TestRun run(
-        {"pool={server_count=1, site_delay_ms=20}", "links.wifi.nat.port_restricted=0",
-         std::string("links.wifi.nat.") + nat + "=1",
-         "populations.phone={crew_size=1, region_size=1, links=['wifi']}"});
+    const TestRun run({"pool={server_count=1, site_delay_ms=20}",
+                       "links.wifi.nat.port_restricted=0",
+                       std::string("links.wifi.nat.") + nat + "=1",
+                       "populations.phone={crew_size=1, region_size=1, links=['wifi']}"});
     EXPECT_EQ(to_milliseconds(list_paths(run.world, 0, 1, 10s).at(0).delay), delay_ms);
     for (const CallEndRecord& end : run.record.call_ends)
       EXPECT_NEAR(to_milliseconds(end.deliveries.at(500).delay), delay_ms, 1) << nat;

@@ -1,7 +1,7 @@
+#include "base/random.h"
 #include "sim/record/copy_detector.h"
 #include "sim/record/phone_random.h"
 #include "sim/test_scenario.h"
-#include "base/random.h"
 
 namespace roamlink::sim {
 namespace {
@@ -12,7 +12,8 @@ const Overrides kRelayedPair = {"populations.phone.links=['wifi']",
                                 "links.wifi.nat={port_restricted=0, symmetric=1}"};
 
 /// Replaces the deliveries of stream 0: all frames are on time, but for those that `lost` contains.
-void replace_deliveries(RunRecord& record, const Interval& lost, const Interval& reduced = {0s, 0s}) {
+void replace_deliveries(RunRecord& record, const Interval& lost,
+                        const Interval& reduced = {0s, 0s}) {
   CallEndRecord& sender = record.call_ends[0];
   std::vector<DeliveredFrame>& deliveries = record.call_ends[1].deliveries;
   deliveries.clear();

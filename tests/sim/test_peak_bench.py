@@ -80,7 +80,9 @@ def test_every_violation_is_in_one_group():
 def test_two_variants_run_the_same_seeds(run_suite, build_directory):
     simulator = build_directory / "bin" / "roamlink-sim"
     comparison = (f"--compare={simulator}", "--compare-set=voice.frame_size=40")
-    result = run_suite("elastic_wifi_failure", "--quick", "--seed=7", "--runs=2", "--json", *comparison)
+    result = run_suite(
+        "elastic_wifi_failure", "--quick", "--seed=7", "--runs=2", "--json", *comparison
+    )
     assert result.returncode == 0, result.stderr
     runs = [
         (run["variant"], run["seed"], run["mean_frame_size_steady"] > 40)
