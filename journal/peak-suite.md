@@ -100,3 +100,12 @@ Of fuzz seeds 1 to 2,000, none failed before and 36 did afterwards, with the sam
 
 Zero violations is within reach: with rate control, `peak_elastic` at load 0.1 without files had one, a span of 320 ms
 (`--scale 0.025 --seed 1`).
+
+## Judging a new call core
+
+- **The worst seed replaces pooled seeds.** A target holds on each seed, and pooling hid a bad one. Each seed also has its own process, which gives it a heap figure.
+- **A failed zone made most relayed streams unjudged.** The ground truth assumes the worst choice of home servers, so with three or more servers down no relayed path
+  was feasible. Homes are in distinct zones, so `measurement.assumes_home_in_each_zone` counts on any zone that is whole. It is off by default because it could change the
+  verdicts of fuzz seeds, whose ceilings are those of release 0.3.0. `peak_three_sites` kills no further server for the same reason: a second incomplete zone would exclude its regions' streams.
+- **A pool restart has no hit streams to speak of,** since relayed streams lose their feasible path. `audio_gap_any_class_ms` counts the pool's outage and leaves out a phone's own.
+- **`--quick` has 250 phones** and takes 67 s on 4 cores. Its gap percentiles rest on 5 to 35 streams in most cases. `full_bitrate_ms` gives 3.8 s for release 0.3.0, where the lab measured 3.7.
