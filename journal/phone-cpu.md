@@ -28,28 +28,32 @@ The counts are the simulator's for the same workload, per second. The real figur
 
 | Workload | Wake-ups | Received | Sent | Application calls | Advances | Handshakes | Real cores | Model |
 |---|---|---|---|---|---|---|---|---|
-| 400 new calls per second | 4,900 | 6,275 | 5,650 | 375 | 4,475 | 375 | 0.57 | 0.50 |
-| 100 calls, both ends talking | 9,825 | 5,175 | 5,175 | 10,000 | 10,225 | 0 | 0.24 | 0.24 |
-| 2,200 silent calls | 1,050 | 1,250 | 1,150 | 0 | 1,450 | 0 | 0.064 | 0.037 |
-| 10 calls, both ends talking | 1,025 | 525 | 525 | 1,000 | 1,025 | 0 | 0.074 | 0.028 |
+| 400 new calls per second | 4,900 | 6,275 | 5,650 | 375 | 4,475 | 375 | 0.57 | 0.51 |
+| 100 calls, both ends talking | 9,825 | 5,175 | 5,175 | 10,000 | 10,225 | 0 | 0.24 | 0.26 |
+| 2,200 silent calls | 1,050 | 1,250 | 1,150 | 0 | 1,450 | 0 | 0.064 | 0.040 |
+| 10 calls, both ends talking | 1,025 | 525 | 525 | 1,000 | 1,025 | 0 | 0.074 | 0.030 |
 
 Four rows do not determine six costs. They were chosen to fit the two loaded rows, because only a loaded core changes a result; the lightly loaded
-rows cost two to three times the model. The cost of an advance, 2 µs, is the simulator's own time per advance in the livelock's scenario, 1 to 2 µs.
+rows cost up to 2.5 times the model. They hardly depend on the cost of an advance, so that was fitted to the faults below.
 The first guess for a handshake, half of the 0.75 ms of both sides' Noise operations, explained under half of the first row; 1 ms includes the rest of a call's setup.
 
 ## Result, with the pacer of 0.3.0
 
-| Fault | Real sockets | Simulated without CPU time | With it |
+The first guess for an advance was 2 µs, the simulator's own time for one. It reproduced the outage, but not the move, with or without NATs.
+4 µs reproduces both. It is pessimistic in one case that was marginal on real sockets, which is the safer error. One seed per cell:
+
+| Fault, calls, links | Real sockets | 2 µs | 4 µs, chosen |
 |---|---|---|---|
-| 5 s outage, 1,000 calls | No call closes | | No call closes |
-| 5 s outage, 2,200 calls | 202 to 2,195 calls close in five runs; 187,000 to 1,064,000 socket drops | No violation | 1,745 call ends close; 255,000 drops |
-| 5 s outage, 10,000 calls | Not run | | 2,630 call ends close; 1,090,000 drops |
-| New address, 10,000 calls | One link: 9,690 calls close, in one run; none of 5,000 | | **Not reproduced:** audio after at most 152 ms, and 0.48 cores in the worst second of the one-link runs |
+| 5 s outage, 1,000, 2 | Recovers | Recovers | Recovers |
+| 5 s outage, 2,200, 1 | Recovers, at 0.95 cores for 6 s | Not run | 1,563 call ends close |
+| 5 s outage, 2,200, 2 | 202 to 2,195 calls close in five runs; 187,000 to 1,064,000 socket drops | 1,745 call ends close; 255,000 drops | 2,117 call ends close; 328,000 drops |
+| 5 s outage, 10,000, 2 | Not run | 2,630 call ends close | 2,169 call ends close |
+| New address, 5,000, 1 | Gap of 116 ms | Not run | Audio after at most 134 ms |
+| New address, 10,000, 1 | Not recovered after 66 s | Audio after at most 152 ms | Not recovered when the run ends, after 14 s |
+| New addresses, 10,000, 2 | Not run | Audio after at most 132 ms | Talkspurts of 18 s get no audio; 1,036,000 drops |
 
-The move did not collapse with one link or two, without NATs, or 8 s after the last call opened. The cause of the difference is not known, so the
-target for a move still needs a run on real sockets.
-
-Without `[phone_cpu]`, the summaries of four scenarios are the same as before, apart from the heap's size, and so are the violations of 101 fuzz seeds.
+Without CPU time, the outage with 2,200 calls on two links violates nothing.
+The summaries of four scenarios without `[phone_cpu]` are the same as before, apart from the heap's size, and so are the violations of 101 fuzz seeds.
 
 ## Limits
 

@@ -257,7 +257,7 @@ struct PhoneCpuSettings {
   Duration receive_cost = 6us;
   Duration send_cost = 10us;
   Duration application_call_cost = 2us;
-  Duration connection_advance_cost = 2us;
+  Duration connection_advance_cost = 4us;
   Duration handshake_cost = 1ms;
   std::size_t socket_queue_size = 5000;
 };

@@ -13,10 +13,10 @@ using testing::ElementsAre;
 /// As in `roamlink-load`, their CPU time is not modelled.
 sim::World build_small_peak() {
   return sim::build_shipped_world(
-      "peak_tower_failure",
-      {.overrides = {"populations.crew.region_size=10", "pool.server_count=3", "phone_cpu.enabled=false",
-                     "transfers.crew.size_mb=0.3", "transfers.dispatcher.size_mb=0.3"},
-       .scale = 0.001});
+      "peak_tower_failure", {.overrides = {"populations.crew.region_size=10", "pool.server_count=3",
+                                           "phone_cpu.enabled=false", "transfers.crew.size_mb=0.3",
+                                           "transfers.dispatcher.size_mb=0.3"},
+                             .scale = 0.001});
 }
 
 TEST(ShardRecordTest, MergedRecordsGiveTheSummaryOfTheWholeRun) {
