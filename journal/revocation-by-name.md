@@ -35,6 +35,10 @@ which matters only between copies that have not synchronized; within one copy ea
 Costs: 18 bytes per revocation instead of 4, in each map and each new identity. A certificate names 4 predecessors instead of 6, so
 that its maximum size stays. A repeated `fleet revoke` signs a new epoch, because another copy may have replaced the phone meanwhile.
 
+One case remains. A phone can fetch its pool keys without registering, as `lookup` does. If a restored directory lacks it, nobody knows its serial, so the
+servers still answer its lookups; the released software stops when it has downloaded the map. A fix would put the certificate's time into every request and binding of a
+replacement phone, and into the derivation of its pool keys. That was not built.
+
 ## Conflicting maps
 
 Servers already kept every signed map that adds a revocation. That logic moved into `PoolMap`, and phones use it too. A beacon names up to

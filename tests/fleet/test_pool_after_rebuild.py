@@ -68,11 +68,11 @@ def test_sync_keeps_a_change_that_the_answering_servers_missed(loopback_pool, bo
     run_operator(loopback_pool.fleet_directory, "fleet", "revoke", "bob")
     while loopback_pool.servers:
         loopback_pool.servers.pop().terminate()
-    add_server(loopback_pool, run_operator, backup, "added")
+    add_server(loopback_pool, run_operator, backup, "added").terminate()
     loopback_pool.start_servers()
-    run_operator(backup, "pool", "sync")
+    assert "not confirmed by added" in run_operator(backup, "pool", "sync", expected_status=1)
     assert json.loads(run_operator(backup, "fleet", "list"))["revoked"]
-    assert "added" in list_servers(run_operator, backup)
+    assert b"added" in (backup / "pool-map").read_bytes()
 
 
 def test_sync_does_not_undo_a_change_whose_servers_are_unreachable(loopback_pool, run_operator):
