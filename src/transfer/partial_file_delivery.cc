@@ -186,9 +186,11 @@ Result<void> PartialFile::withdraw_intent(FileSystem& file_system) {
 Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::string& root,
                                           Directory* final_directory) {
   record_.path = root;
-  Result<void> synced = sync_if_present(final_directory).and_then([&] {
-    return sync_if_present(staging_directory_.get());
-  });
+  // One directory suffices for an atomic rename, unless the file has already left it.
+  Result<void> synced = sync_if_present(final_directory);
+  if (synced && (final_directory == nullptr || !final_directory->get_info(std::string(get_base_name(record_.stored_name))) || !file_system.has_atomic_rename(final_directory->get_path()))) {
+    synced = sync_if_present(staging_directory_.get());
+  }
   if (!synced) {
     // A failed sync may have discarded the rename although the mount lasts.
     record_.rename_mount_id = 0;
