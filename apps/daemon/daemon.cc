@@ -112,7 +112,8 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
       calls_(context_, options_, std::move(permanent_media),
              std::bind_front(&Daemon::emit_device_event, this)),
       listener_(std::move(listener)),
-      event_watcher_(loop_, endpoint_.get_event_descriptor(), [this] { handle_events(); }) {
+      event_watcher_(std::in_place, loop_, endpoint_.get_event_descriptor(),
+                     [this] { handle_events(); }) {
   if (owner_socket.is_valid()) {
     owner_ = add_client(std::move(owner_socket));
   }
@@ -140,6 +141,7 @@ void Daemon::flush_failures() {
   loop_.post([&] {
     while (handle_events()) {
     }
+    event_watcher_.reset();
     is_flushed.set_value();
   });
   is_flushed.get_future().wait();

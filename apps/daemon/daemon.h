@@ -77,7 +77,7 @@ class Daemon {
   FileDescriptor listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_{loop_, [this] { watch_listener(); }};
-  DescriptorWatcher event_watcher_;
+  std::optional<DescriptorWatcher> event_watcher_;  ///< Empty after `flush_failures`.
   std::optional<LoopThread> worker_thread_;
   std::optional<LoopThread> loop_thread_;
 };

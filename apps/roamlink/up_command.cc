@@ -14,7 +14,7 @@ struct UpOptions {
   bool is_live = false;
 };
 
-/// Unlike a receipt or a completion, a failure does not repeat at the next start.
+/// Unlike a receipt or a completion, a failure that the Daemon has taken does not repeat.
 Result<void> print_last_failures(DeviceSession& session, bool is_json) {
   session.flush_failures();
   // The reply also shows that the confirmations have run; closing the Endpoint stores them.

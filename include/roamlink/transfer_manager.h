@@ -72,7 +72,7 @@ class TransferManager {
   /// Makes the transfers `ids` from `queue_file` wait for a confirmation, as after `send_file`.
   void require_confirmation(std::span<const TransferId> ids, TimePoint now);
   /// Reports that nobody takes the events of the files `ids` until they are submitted or cancelled.
-  /// A failure then stays stored, and the next start reports it.
+  /// A failure then only stops such a file, so that the next start tries again and reports it.
   void defer_failures(std::span<const TransferId> ids);
 
   /// Opens an outgoing stream, or returns the stored one with the same peer and name. A

@@ -91,7 +91,6 @@ void OutgoingTransfer::finish_comparison(const TransferResult<void>& result, Tim
 }
 
 void OutgoingTransfer::raise_completed_event() {
-  context_.events.cancel_deferral(record_.id);
   raise_event(TransferCompletedEvent{record_.id, record_.size, record_.peer, record_.name});
 }
 
@@ -139,6 +138,14 @@ void OutgoingTransfer::fail(const TransferError& error, bool tells_peer, TimePoi
   if (!attempt_ || error.is_open_failure) has_retried_ = false;
   stop(now);
   take_provisional_error();
+  if (defers_failure_ && committer_.has_record() && record_.is_inspected) {
+    record_.is_resubmitted = record_.phase == RecordPhase::kCompleted;
+    if (error.reason == TransferFailure::kSourceChanged) record_.failure = error.reason;
+    if (tells_peer && record_.is_offered && !record_.is_resubmitted) {
+      context_.aborts.push_back({shared_from_this(), error.reason});
+    }
+    return save_record(now);
+  }
   record_.is_resubmitted = false;
   const bool is_cancelled = error.reason == TransferFailure::kCancelled;
   if (record_.phase == RecordPhase::kCompleted) {
@@ -226,7 +233,7 @@ std::optional<TransferError> OutgoingTransfer::take_provisional_error() {
 
 void OutgoingTransfer::report_provisional_error() {
   const std::optional<TransferError> error = take_provisional_error();
-  if (!error) return;
+  if (!error || (defers_failure_ && record_.phase == RecordPhase::kTransferring)) return;
   if (record_.phase == RecordPhase::kTransferring) record_.phase = RecordPhase::kSuspended;
   committer_.add_failure(make_failed_event(record_, *error));
 }
@@ -301,7 +308,6 @@ void OutgoingTransfer::remove_if_superseded(SourceVersion version, TimePoint now
   // An earlier release did not store whether it had offered the id, so no other version may use it.
   const bool is_unstarted_legacy_record =
       record_.submission_index == 0 && record_.acknowledged.size == 0 && !attempt_;
-  // Release 0.3.0 stored such a failure without its event.
   const bool has_deferred_change =
       !is_running() && record_.failure == TransferFailure::kSourceChanged;
   if (!is_unstarted_legacy_record && !has_deferred_change && !has_expired_without_result()) return;
@@ -315,7 +321,7 @@ void OutgoingTransfer::remove_if_superseded(SourceVersion version, TimePoint now
 void OutgoingTransfer::cancel(TimePoint now) {
   assert(get_state() && get_state() != TransferState::kCompleted);
   if (!sync_token_) sync_token_ = context_.sync_token;
-  context_.events.cancel_deferral(record_.id);
+  defers_failure_ = false;
   fail({TransferFailure::kCancelled}, /*tells_peer=*/true, now);
 }
 
@@ -345,7 +351,6 @@ void OutgoingTransfer::mark_ended() {
     raise_completed_event();
   }
   has_ended_ = true;
-  if (!committer_.has_unraised_failure()) context_.events.cancel_deferral(record_.id);
   context_.save_errors.erase(record_.id);
   context_.ended_transfers.push_back(record_.id);
 }

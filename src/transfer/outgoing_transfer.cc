@@ -62,7 +62,7 @@ void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) 
   // The application would take these events for the result of this submission.
   if (!input_) context_.events.withdraw_completion(record_.id);
   context_.events.withdraw_earlier_failures(record_.id);
-  context_.events.cancel_deferral(record_.id);
+  defers_failure_ = false;
   if (!sync_token_) sync_token_ = context_.sync_token;
   if (stage_ == Stage::kSubmitted) stage_ = Stage::kPreparing;
   if (record_.phase == RecordPhase::kSuspended) record_.phase = RecordPhase::kTransferring;

@@ -29,6 +29,8 @@ class OutgoingTransfer final : public StoredTransfer,
   void store_submission(bool is_self_confirming, TimePoint now);
   /// See TransferManager::require_confirmation.
   void require_confirmation(TimePoint now);
+  /// See TransferManager::defer_failures.
+  void defer_failure() { defers_failure_ = true; }
   /// Ends this transfer if a new one of `version` must replace it. See TransferManager::queue_file.
   void remove_if_superseded(SourceVersion version, TimePoint now);
   [[nodiscard]] bool needs_preparation() const { return stage_ == Stage::kSubmitted; }
@@ -167,6 +169,7 @@ class OutgoingTransfer final : public StoredTransfer,
   Absence absence_ = Absence::kNone;
   bool is_queued_ = false;
   bool is_completion_due_ = false;
+  bool defers_failure_ = false;
   /// No attempt has opened the source since the latest submission, or since the record was loaded.
   bool is_source_unread_ = false;
   /// False while it has only resumed by itself, unless it was loaded as resubmitted.

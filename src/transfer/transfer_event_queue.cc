@@ -25,8 +25,7 @@ void TransferEventQueue::raise_event(TransferEvent event) {
 }
 
 void TransferEventQueue::raise_stored_failure(const StoredFailure& failure) {
-  const bool is_deferred = deferred_ids_.erase(failure.event.transfer) > 0;
-  add_failure(failure, is_deferred ? FailureState::kDeferred : FailureState::kRaised);
+  add_failure(failure, FailureState::kRaised);
 }
 
 void TransferEventQueue::restore_failure(const StoredFailure& failure, bool is_raised) {

@@ -2,7 +2,6 @@
 
 #include <list>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "transfer/store_change.h"
@@ -14,16 +13,13 @@ class TransferEventQueue {
  public:
   /// A StreamWritableEvent replaces a queued one of the same stream.
   void raise_event(TransferEvent event);
-  /// Raises a failure whose commit has succeeded, unless its transfer's failures are deferred.
+  /// Raises a failure whose commit has succeeded.
   void raise_stored_failure(const StoredFailure& failure);
   /// Takes over a failure from an earlier run. If it is not raised, it stays stored.
   void restore_failure(const StoredFailure& failure, bool is_raised);
-  /// Leaves the next failure of `id` to a later run, unless `cancel_deferral` precedes it.
-  void defer_failure(TransferId id) { deferred_ids_.insert(id); }
-  void cancel_deferral(TransferId id) { deferred_ids_.erase(id); }
   /// Removes the queued TransferCompletedEvent of `id`, if any.
   void withdraw_completion(TransferId id);
-  /// Discards the failures of `id` that were restored or deferred.
+  /// Discards the failures of `id` that were restored.
   void withdraw_earlier_failures(TransferId id);
 
   [[nodiscard]] std::optional<TransferEvent> poll_event();
@@ -51,7 +47,6 @@ class TransferEventQueue {
   /// variant.
   std::map<std::pair<TransferId, std::size_t>, std::list<TransferEvent>::iterator> indexed_events_;
   std::multimap<TransferId, UntakenFailure> untaken_failures_;
-  std::set<TransferId> deferred_ids_;
   decltype(StoreChange::removed_failures) obsolete_failures_;
   std::uint64_t latest_sequence_ = 0;
 };

@@ -554,7 +554,7 @@ void TransferManager::require_confirmation(std::span<const TransferId> ids, Time
 void TransferManager::defer_failures(std::span<const TransferId> ids) {
   for (const TransferId id : ids) {
     const auto transfer = implementation_->get_table().find_transfer<OutgoingTransfer>(id);
-    if (transfer) implementation_->get_context().events.defer_failure(id);
+    if (transfer) transfer->defer_failure();
   }
 }
 

@@ -156,18 +156,23 @@ void TransferStore::save_uptime(FileSystem& file_system) {
   if (!load_result_ || !database_.is_open()) return;
   // The commit that follows a checkpoint invalidates the log's frames, but keeps its space.
   database_.write_checkpoint();
+  commit_uptime(file_system);
+  if (keeps_space_reserve_) fill_space_reserve(file_system, record_directory_);
+}
+
+void TransferStore::commit_uptime(FileSystem& file_system) {
   const StoreChange change{.rows = {.uptimes = {{get_uptime()}}},
                            .priority = ChangePriority::kNewIncomingTransfer};
   std::ignore = database_.commit_changes(file_system, std::array{&change});
-  if (keeps_space_reserve_) fill_space_reserve(file_system, record_directory_);
 }
 
 void TransferStore::keep_space_reserve(FileSystem& file_system) {
   const std::scoped_lock lock(database_mutex_);
   keeps_space_reserve_ = true;
-  if (prepare_directory(file_system, record_directory_)) {
-    fill_space_reserve(file_system, record_directory_);
-  }
+  if (!load_result_ || !prepare_directory(file_system, record_directory_)) return;
+  // On a full Btrfs, creating the database needs more space than changing it.
+  if (!database_.is_open()) commit_uptime(file_system);
+  fill_space_reserve(file_system, record_directory_);
 }
 
 Result<void> TransferStore::save_directory_identity(FileSystem& file_system,

@@ -42,7 +42,7 @@ class TransferStore {
   Result<void> commit_change(FileSystem& file_system, const StoreChange& change);
   /// Also writes a checkpoint. Has no effect without a database.
   void save_uptime(FileSystem& file_system);
-  /// Sets aside disk space for the database, now and with each `save_uptime`.
+  /// Creates the database, and sets aside disk space for it, now and with each `save_uptime`.
   void keep_space_reserve(FileSystem& file_system);
   Result<void> save_directory_identity(FileSystem& file_system, const DirectoryIdentity& identity);
 
@@ -73,6 +73,7 @@ class TransferStore {
   Result<void> migrate_legacy_records(FileSystem& file_system, StoreRows& rows);
   /// Precondition for these: `database_mutex_` is locked.
   void commit_requests(FileSystem& file_system, std::span<CommitRequest* const> requests);
+  void commit_uptime(FileSystem& file_system);
   void publish_damage_report();
 
   std::string record_directory_;

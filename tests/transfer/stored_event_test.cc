@@ -16,12 +16,11 @@ class StoredEventTest : public TransferFixture {
   /// Suspends "map" with `disk_full`, and kills Alice before she takes that event.
   TransferId fail_without_event() {
     bob.get_disk().set_capacity(0);
-    const std::array ids{create_and_send("map", kFileSize)};
-    alice.get_manager().defer_failures(ids);
-    network.run_for(10s);
+    const TransferId id = create_and_send("map", kFileSize);
+    network.run_until([&] { return !read_stored_rows(alice.get_disk()).failures.empty(); }, 10s);
     alice.kill();
     bob.get_disk().set_capacity(10 * kFileSize);
-    return ids[0];
+    return id;
   }
 };
 
