@@ -17,10 +17,9 @@ std::ostream& operator<<(std::ostream& stream, const Expectation& expectation) {
   return stream << expectation.case_name;
 }
 
-CongestionResult run_named_case(std::string_view name) {
+CongestionResult run_named_case(std::string_view name, std::uint64_t seed = 101) {
   const std::vector<CongestionCase> cases = list_congestion_cases();
-  return run_congestion_case(*std::ranges::find(cases, name, &CongestionCase::name),
-                             /*seed=*/101);
+  return run_congestion_case(*std::ranges::find(cases, name, &CongestionCase::name), seed);
 }
 
 class DelayTargetTest : public testing::TestWithParam<Expectation> {};
@@ -32,24 +31,39 @@ TEST_P(DelayTargetTest, UsesTheLinkAndProtectsVoice) {
             to_milliseconds(GetParam().max_p99_voice_delay));
 }
 
-// CUBIC itself fills the 300 ms queue, and no call fits a satellite path.
-INSTANTIATE_TEST_SUITE_P(
-    Cases, DelayTargetTest,
-    testing::Values(
-        Expectation{"two_links_1_percent_loss", 0.85, 30ms},
-        Expectation{"two_links_5_percent_loss", 0.75, 30ms}, Expectation{"jitter_8_ms", 0.85, 38ms},
-        Expectation{"stalls_of_30_ms", 0.75, 40ms}, Expectation{"one_megabit", 0.85, 30ms},
-        Expectation{"rate_falls_tenfold", 0.75, 30ms},
-        Expectation{"rate_falls_to_300_kbit", 0.7, 40ms},
-        Expectation{"route_grows_40_ms", 0.6, 30ms}, Expectation{"ten_senders", 0.8, 20ms},
-        Expectation{"twenty_senders_90_percent_voice", 0.4, 20ms},
-        Expectation{"voice_rises_in_2_s", 0.4, 25ms},
-        Expectation{"ten_senders_after_cubic", 0.8, 30ms},
+// The share of a single run is below 0.1 for about half of all seeds.
+TEST(CompetitionTest, GetsATenthOfALinkBesideCubic) {
+  constexpr int kSeedCount = 64;
+  double total_utilization = 0;
+  for (int seed = 101; seed < 101 + kSeedCount; ++seed) {
+    const CongestionResult result = run_named_case("beside_cubic", seed);
+    EXPECT_LE(result.p99_voice_delay, 301ms);
+    total_utilization += result.utilization;
+  }
+  EXPECT_GE(total_utilization / kSeedCount, 0.1);
+}
 
-        Expectation{"beside_cubic", 0.1, 301ms}, Expectation{"satellite", 0.75, 300ms},
-        Expectation{"start_beside_cubic", 0.05, 301ms}, Expectation{"phone_to_phone", 0.85, 30ms},
-        Expectation{"local_link", 0.8, 40ms}, Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
-    testing::PrintToStringParamName());
+// CUBIC itself fills the 300 ms queue, and no call fits a satellite path.
+INSTANTIATE_TEST_SUITE_P(Cases, DelayTargetTest,
+                         testing::Values(Expectation{"two_links_1_percent_loss", 0.85, 30ms},
+                                         Expectation{"two_links_5_percent_loss", 0.75, 30ms},
+                                         Expectation{"jitter_8_ms", 0.85, 38ms},
+                                         Expectation{"stalls_of_30_ms", 0.75, 40ms},
+                                         Expectation{"one_megabit", 0.85, 30ms},
+                                         Expectation{"rate_falls_tenfold", 0.75, 30ms},
+                                         Expectation{"rate_falls_to_300_kbit", 0.7, 40ms},
+                                         Expectation{"route_grows_40_ms", 0.6, 30ms},
+                                         Expectation{"ten_senders", 0.8, 20ms},
+                                         Expectation{"twenty_senders_90_percent_voice", 0.4, 20ms},
+                                         Expectation{"voice_rises_in_2_s", 0.4, 25ms},
+                                         Expectation{"ten_senders_after_cubic", 0.8, 30ms},
+
+                                         Expectation{"satellite", 0.75, 300ms},
+                                         Expectation{"start_beside_cubic", 0.05, 301ms},
+                                         Expectation{"phone_to_phone", 0.85, 30ms},
+                                         Expectation{"local_link", 0.8, 40ms},
+                                         Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
+                         testing::PrintToStringParamName());
 
 // Senders that share a link leave headroom and grow slowly, so their shares converge slowly.
 TEST(FairShareTest, SmallestOfTenStaggeredSendersIsNotStarved) {

@@ -18,8 +18,9 @@
 namespace roamlink {
 namespace {
 
-/// Small files spend their time in fsync, and concurrent calls share one journal commit.
-constexpr std::size_t kMaxWorkerCount = 16;
+/// Small files spend their time waiting for commits, which concurrent tasks share. Each active
+/// transfer of a peer has a worker, and so has the confirmation of its predecessor.
+constexpr std::size_t kMaxWorkerCount = 2 * kMaxActiveTransfersPerPeer;
 
 /// Signals belong to the application's threads. A blocked SIGXFSZ also becomes EFBIG.
 void block_signals() {
