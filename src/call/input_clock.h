@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/request_wait.h"
 #include "base/time_util.h"
 
 namespace roamlink {
@@ -29,6 +30,8 @@ class InputClock {
   }
   /// Returns how long that datagram has waited, also before a discontinuity.
   [[nodiscard]] Duration get_wait_time() const { return wait_time_; }
+  /// Returns whether that datagram has, or may have, waited too long to be answered.
+  [[nodiscard]] bool is_request_expired() const { return max_wait_time_ > kMaxRequestWait; }
   /// Returns when the clock last gained or lost an unknown time, or `kDistantPast`.
   [[nodiscard]] TimePoint get_discontinuity_time() const { return discontinuity_time_; }
   /// Returns how much of the latest stall lies after `time`.
@@ -43,9 +46,12 @@ class InputClock {
 
   void record_discontinuity(TimePoint now) { discontinuity_time_ = now; }
 
+  /// `arrival_time` is `kNever` if it is unknown, as on a TCP stream.
   void begin_datagram(TimePoint arrival_time, TimePoint now) {
     detect_stall(now);
     wait_time_ = now - std::min(arrival_time, now);
+    const bool may_precede_stall = arrival_time == kNever && now - stall_end_time_ < kTolerance;
+    max_wait_time_ = may_precede_stall ? now - stall_start_time_ : wait_time_;
     if (wait_time_ > kTolerance) {
       catch_up_time_ = now + kTolerance;
       has_backlog_ = true;
@@ -53,7 +59,7 @@ class InputClock {
     }
     input_time_ = get_time(now);
   }
-  void end_datagram() { wait_time_ = {}; }
+  void end_datagram() { wait_time_ = max_wait_time_ = {}; }
 
   void begin_advance(TimePoint now) {
     detect_stall(now);
@@ -95,6 +101,7 @@ class InputClock {
   TimePoint stall_start_time_ = kDistantPast;
   TimePoint stall_end_time_ = kDistantPast;
   Duration wait_time_{};
+  Duration max_wait_time_{};
   bool has_backlog_ = false;
 };
 

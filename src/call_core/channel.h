@@ -89,7 +89,8 @@ class Channel {
   /// Applies timeouts, and sends or queues what is due: frames, the call list, candidates and
   /// checks. Returns whether transfers must call `PeerChannel::get_file_paths` again.
   [[nodiscard]] bool advance(TimePoint now);
-  /// Valid after `advance`. A wait for a link's budget ends by `Owner::request_advance` instead.
+  /// Valid after `advance`. A wait for a link's budget may end by `Owner::request_advance` instead.
+  /// Either way, the work per packet must not grow with the number of waiting channels.
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Tells the peer that the connection ends, without retransmission. The packets must leave even
   /// if the channel is destroyed next, and the device never advances again.

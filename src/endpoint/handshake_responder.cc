@@ -50,6 +50,10 @@ void HandshakeResponder::handle_initiation(const Route& route,
     ++drops_.unauthenticated_count;
     return;
   }
+  if (context_.input_clock.is_request_expired()) {
+    ++drops_.rate_limited_count;
+    return;
+  }
   const auto known =
       entries_by_key_.find(ByteReader(initiation.noise_message).read_array<sizeof(PublicKey)>());
   Entry* entry = known != entries_by_key_.end()

@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "base/paced_rounds.h"
 #include "base/random.h"
+#include "base/request_wait.h"
 #include "crypto/placement_history.h"
 #include "registry/map_exchange.h"
 #include "registry/membership.h"
@@ -42,10 +43,15 @@ class RegistryServer::Implementation {
         voter_(context_, synchronizer_),
         replies_(pool_, client_sink, random),
         coordinator_(context_, synchronizer_, voter_, replies_),
-        requests_(context_, coordinator_, replies_, devices_, options.is_shedding_enabled) {}
+        requests_(context_, coordinator_, replies_, devices_, options.is_shedding_enabled),
+        is_shedding_enabled_(options.is_shedding_enabled) {}
 
   void handle_client_datagram(const Route& route, MutableByteView datagram, Duration queueing_delay,
                               TimePoint now) {
+    if (queueing_delay > kMaxRequestWait && is_shedding_enabled_) {
+      ++counters_.shed_count;
+      return;
+    }
     if (const ByteView response = stun_.answer_request(datagram, route.remote, now);
         !response.empty()) {
       ++counters_.stun_response_count;
@@ -280,6 +286,7 @@ class RegistryServer::Implementation {
   Coordinator coordinator_;
   RecentDevices devices_{pool_, versions_};
   RequestHandler requests_;
+  bool is_shedding_enabled_;
   PacedRounds<std::uint32_t> epoch_notices_;  ///< By the serials of the devices.
   bool announces_placement_ = false;          ///< The notices are for a change of the placement.
   std::vector<ReplicationMessage> messages_;

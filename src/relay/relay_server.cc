@@ -67,7 +67,7 @@ void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now
       !response.empty()) {
     ++stats_.stun_response_count;
     // No certificate has serial 0, so all such responses together get the share of one sender.
-    enqueue_datagram(0, {flow, TrafficClass::kCheck, response}, now);
+    enqueue_datagram(0, {flow, TrafficClass::kCheck, response}, now - queue_delay);
     return;
   }
   if (const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram)) {
@@ -115,7 +115,7 @@ RelayStats RelayServer::get_stats() const {
   stats.binding_count = bindings_.get_binding_count();
   stats.route_count = bindings_.get_route_count();
   stats.undeliverable_count += hold_queue_.get_expired_count();
-  stats.expired_count = send_queue_.get_expired_count();
+  stats.expired_count += send_queue_.get_expired_count();
   return stats;
 }
 
@@ -137,6 +137,11 @@ void RelayServer::handle_request(const ForwardRequest& request, const Input& inp
 }
 
 void RelayServer::accept_packet(const ForwardRequest& request, const Input& input) {
+  // It would expire in the send queue, but first cause a request for a proof.
+  if (input.now - input.arrival_time > kMaxRequestWait) {
+    ++stats_.expired_count;
+    return;
+  }
   if (const auto* device = std::get_if<DeviceId>(&request.destination)) {
     forward_to_device(*device, request, input);
     return;
@@ -235,7 +240,7 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   response.covers_routes = binding.route_revision > 0;
   enqueue_datagram(request.serial,
                    {input.flow, TrafficClass::kCheck, seal_relay_message(response, key, buffer_)},
-                   now);
+                   input.arrival_time);
   const auto is_released = [&](const HeldPacket& held) {
     return is_deliverable(binding, held.packet, held.needs_recent_proof, now);
   };
@@ -281,7 +286,7 @@ void RelayServer::send_reply(const RelayMessage& message, std::uint32_t serial,
   const TrafficClass traffic_class = std::holds_alternative<CertificateResponse>(message)
                                          ? TrafficClass::kRegistration
                                          : TrafficClass::kCheck;
-  enqueue_datagram(serial, {input.flow, traffic_class, datagram}, input.now);
+  enqueue_datagram(serial, {input.flow, traffic_class, datagram}, input.arrival_time);
 }
 
 void RelayServer::enqueue_datagram(std::uint32_t serial, RelayOutput output,

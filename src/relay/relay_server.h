@@ -48,7 +48,7 @@ class RelayServer {
   void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
   /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. The age of
-  /// a proof and of media counts from then, since the relay may have been paused.
+  /// a proof, of media and of an answer counts from then, since the relay may have been paused.
   void handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now, Duration queue_delay = {});
   /// Returns the next datagram to send. Its payload is valid until the next call of any method.
   [[nodiscard]] std::optional<RelayOutput> poll_datagram(TimePoint now);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/request_wait.h"
 #include "base/time_util.h"
 #include "relay/relay_types.h"
 
@@ -63,11 +64,12 @@ class SendQueue {
   /// An older frame has no chance of meeting its deadline, and older file data has been resent.
   static constexpr Duration kMaxMediaAge = 80ms;
   /// Exceeds `HoldQueue::kHoldTime`.
-  static constexpr Duration kMaxControlAge = 300ms;
+  static constexpr Duration kMaxControlAge = kMaxRequestWait;
   /// Files get one datagram after this many others, so that no sender can starve them.
   static constexpr std::size_t kRealtimeRunLength = 31;
 
-  /// Returns false if the datagram was dropped.
+  /// `arrival_time` is that of the datagram that `output` forwards or answers. Returns false if it
+  /// was dropped.
   bool push_datagram(std::uint32_t sender_serial, const RelayOutput& output,
                      TimePoint arrival_time);
   /// The payload is valid until the next call of any method.

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
 #include "base/token_bucket.h"
 #include "path/link_budget.h"
+#include "path/waiter_queue.h"
 
 namespace roamlink {
 
@@ -26,8 +28,14 @@ class ControlPacer {
   /// `budget` is that of the link.
   [[nodiscard]] TimePoint reserve_packet(ControlClass control_class, const LinkBudget& budget,
                                          TimePoint now);
+  /// Queues the connection to `peer`, which `reserve_packet` has deferred to `token_time`, behind
+  /// those that wait in the same class. Returns when it should try again.
+  [[nodiscard]] TimePoint add_waiter(DeviceId peer, ControlClass control_class,
+                                     TimePoint token_time, TimePoint now);
 
  private:
+  Duration token_interval_{};
+  std::array<WaiterQueue, 3> waiters_;  ///< By class, from `kOverdue`.
   TokenBucket bucket_{1, 1};
   /// The phones of a crew move together, so none may send a burst for some time after a move.
   TokenBucket move_bucket_{1, 1};

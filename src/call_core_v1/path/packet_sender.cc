@@ -101,7 +101,7 @@ void PacketSender::record_late_frame(SupervisedLink& link, TimePoint now) {
 }
 
 TimePoint PacketSender::reserve_control(SupervisedLink& link, ControlClass control_class,
-                                        TimePoint now) {
+                                        TimePoint now, Retry retry) {
   // The limit would leave a connection only two attempts before its hold expires.
   const bool is_limited = control_class != ControlClass::kOverdue && is_overloaded(link, now);
   const TimePoint limit_time =
@@ -109,7 +109,9 @@ TimePoint PacketSender::reserve_control(SupervisedLink& link, ControlClass contr
   if (is_limited && now < limit_time) return std::min(limit_time, now + kVoiceControlSpacing);
   const TimePoint time = link.control.reserve_packet(control_class, link.budget, now);
   if (is_limited && time <= now) control_time_ = now;
-  return time;
+  return time > now && retry == Retry::kQueued
+             ? link.control.add_waiter(peer_, control_class, time, now)
+             : time;
 }
 
 std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePayload& payload,

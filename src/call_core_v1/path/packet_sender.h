@@ -37,6 +37,8 @@ struct PathContext {
 /// `link_excess`.
 class PacketSender {
  public:
+  enum class Retry : std::uint8_t { kNone, kQueued };
+
   PacketSender(const PathContext& context, DeviceId peer, PacketProtector& protector)
       : context_(context), peer_(peer), protector_(protector) {}
 
@@ -61,9 +63,10 @@ class PacketSender {
   /// Records that the answer to a packet on `path` took `rtt`.
   void record_round_trip(const Path& path, Duration rtt, TimePoint now);
   void record_late_frame(SupervisedLink& link, TimePoint now);
-  /// Admits one control packet on `link` and returns `now`, or returns when to try again.
+  /// Admits one control packet on `link` and returns `now`, or returns when to try again. A caller
+  /// that ignores that time passes `Retry::kNone`, and does not join the queue of waiters.
   [[nodiscard]] TimePoint reserve_control(SupervisedLink& link, ControlClass control_class,
-                                          TimePoint now);
+                                          TimePoint now, Retry retry = Retry::kQueued);
 
   /// Returns the packet's number, or `std::nullopt` if `payload` has frames and `path` no lease.
   std::optional<std::uint64_t> send_realtime(Path& path, RealtimePayload& payload, TimePoint now);

@@ -313,7 +313,7 @@ void PathChecker::search_in_background(TimePoint now) {
       context_.links.probe_link(*link, now);
     Path* path = select_search_path(*link, /*is_relayed=*/false, now);
     if ((path == nullptr && !link->reaches_pool()) ||
-        sender_.reserve_control(*link, control_class, now) > now)
+        sender_.reserve_control(*link, control_class, now, PacketSender::Retry::kNone) > now)
       continue;
     has_sent = true;
     const bool tries_direct = path != nullptr && (prefers_direct || !link->reaches_pool());
@@ -321,7 +321,9 @@ void PathChecker::search_in_background(TimePoint now) {
     // whose NAT mappings have probably expired, then needs a second token.
     const bool tries_relay = link->reaches_pool() && (!tries_direct || is_final);
     if (tries_relay) request_challenge(*link, now);
-    if (tries_direct && (!tries_relay || sender_.reserve_control(*link, control_class, now) <= now))
+    if (tries_direct &&
+        (!tries_relay ||
+         sender_.reserve_control(*link, control_class, now, PacketSender::Retry::kNone) <= now))
       send_challenge(*path, /*is_urgent=*/false, now);
   }
   background_round_count_ += has_sent ? 1 : 0;

@@ -95,6 +95,7 @@ void ReplySender::attach_deferred_responses(RealtimePayload& payload, TimePoint 
 
 void ReplySender::send_reply(const Arrival& arrival, const RealtimePayload& payload,
                              RealtimePayload& reply, const PathDemand& demand, TimePoint now) {
+  if (sender_.get_context().links.get_input_clock().is_request_expired()) return;
   // No frame is delivered without a round trip, and the route of `payload` is known to work.
   const bool measures_clock =
       !clock_.is_bounded() && now - clock_challenge_time_ >= kMinRepeatSpacing;

@@ -1,12 +1,11 @@
 #include "platform/registry_service/port_sockets.h"
 
 #include <linux/sock_diag.h>
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 
 #include "base/ids.h"
+#include "base/request_wait.h"
 #include "platform/io/clock.h"
 #include "platform/io/socket_group.h"
 
@@ -17,22 +16,6 @@ namespace {
 constexpr int kSocketBufferSize = 16 << 20;
 /// The kernel charges about twice this for a small datagram, and doubles the size that it is given.
 constexpr std::size_t kBufferSizePerDatagram = 640;
-
-/// Returns the wall clock's time at which the kernel received the datagram that was last read from
-/// `socket`. The first call turns the timestamps on.
-std::optional<Duration> read_timestamp(const UdpSocket& socket) {
-  timespec stamp{};
-  if (ioctl(socket.get_descriptor(), SIOCGSTAMPNS, &stamp) != 0) return std::nullopt;
-  return std::chrono::seconds(stamp.tv_sec) + std::chrono::nanoseconds(stamp.tv_nsec);
-}
-
-/// Returns how long the last datagram of `batch` waited in `socket`, or 0 if that is unknown.
-Duration measure_queueing_delay(const UdpSocket& socket, const ReceiveBatch& batch) {
-  const std::optional<Duration> timestamp = read_timestamp(socket);
-  const std::optional<TimePoint> arrival_time =
-      timestamp ? batch.get_wall_clock().convert_timestamp(*timestamp) : std::nullopt;
-  return arrival_time ? std::max(read_clock() - *arrival_time, Duration{}) : Duration{};
-}
 
 }  // namespace
 
@@ -52,7 +35,7 @@ Result<PortSockets> PortSockets::open(std::span<const SocketAddress> addresses, 
                                    urgent_type ? 2 : 1, program);
     if (!group) return tl::unexpected(group.error());
     for (std::size_t index = 0; index < group->size(); ++index) {
-      read_timestamp((*group)[index]);
+      (*group)[index].enable_arrival_times();
       sockets.sockets_.push_back({std::move((*group)[index]), static_cast<Queue>(index)});
     }
   }
@@ -90,13 +73,15 @@ bool PortSockets::receive_datagrams(ReceiveBatch& batch, DatagramHandler handle_
     if (each.queue != queue) continue;
     const std::span<const ReceivedDatagram> datagrams = each.socket.receive_batch(batch);
     has_more |= batch.is_full();
-    // A socket that one read drains has no standing queue.
-    const Duration delay =
-        batch.is_full() ? measure_queueing_delay(each.socket, batch) : Duration();
+    const TimePoint now = read_clock();
     const bool is_wildcard = is_wildcard_address(each.socket.get_local_address());
     for (const ReceivedDatagram& datagram : datagrams) {
       const LinkId link = is_wildcard ? find_or_add_link(datagram.local) : LinkId{0};
-      handle_datagram({link, datagram.remote}, datagram.payload, delay);
+      const Duration wait_time = now - std::min(datagram.arrival_time, now);
+      // A socket that one read drains has no standing queue, unless the process was paused.
+      const bool has_queue = batch.is_full() || wait_time > kMaxRequestWait;
+      handle_datagram({link, datagram.remote}, datagram.payload,
+                      has_queue ? wait_time : Duration{});
     }
   }
   return has_more;

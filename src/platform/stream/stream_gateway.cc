@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "base/request_wait.h"
 #include "platform/io/clock.h"
 #include "platform/stream/tcp_socket.h"
 #include "roamlink/call_types.h"
@@ -191,14 +192,14 @@ void StreamGateway::report_version_mismatch(const Client& client, std::uint8_t v
 void StreamGateway::forward_to_services(Client& client, std::span<const StreamFrame> frames) {
   const TimePoint now = read_clock();
   client.expiry_time = now + kIdleTimeout;
-  // After a pause of this process, the relay cannot tell how long a frame has waited here.
-  const bool has_old_frames = now - previous_tick_time_ > kMaxMediaAge;
+  // After a pause of this process, the services cannot tell how long a frame has waited here.
+  const Duration max_wait_time = now - previous_tick_time_;
   std::int64_t allowance = std::max<std::int64_t>(client.credit, 0) + kMaxUnverifiedFrameCount;
   for (const StreamFrame& frame : frames) {
     const bool is_for_relay = frame.channel == StreamChannel::kRelay;
     if (is_for_relay && authenticator_.authenticate_request(frame.payload)) {
       client.credit = std::clamp(client.credit + kCreditPerRequest, kCreditPerRequest, kMaxCredit);
-      if (has_old_frames && carries_media(frame.payload)) continue;
+      if (max_wait_time > kMaxMediaAge && carries_media(frame.payload)) continue;
     } else {
       --client.credit;
       if (--allowance < 0 && is_for_relay) break;  // Each further check would derive a key.
@@ -208,6 +209,7 @@ void StreamGateway::forward_to_services(Client& client, std::span<const StreamFr
       client.connection->queue_frame(frame.channel, FramePriority::kControl, kStreamPing, now);
       continue;
     }
+    if (max_wait_time > kMaxRequestWait) continue;
     send_batch_.add_datagram({client.acceptor.services.at(to_underlying(frame.channel))},
                              frame.payload);
   }
