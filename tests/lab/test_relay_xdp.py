@@ -10,6 +10,7 @@ from call_checks import assert_call_continues
 
 from lab import Fleet, Nat
 from lab.fleet import SERVER_PORT
+from lab.process import wait_until
 from lab.sandbox import find_program
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="XDP needs root outside user namespaces")
@@ -101,3 +102,28 @@ def test_idle_phone_is_reachable_after_the_router_changes_its_mac_address(lab):
     router.run_script("ip link set lan0 address 02:00:00:00:09:02")
     time.sleep(1)
     alice.start_command("call", "bob", "--silent").wait_for_event("call_connected")
+
+
+def test_paused_relay_answers_only_new_requests(lab):
+    fleet = Fleet(lab, 1)
+    start_xdp_servers(fleet, "--relay-threads=1")
+    (server,) = fleet.servers
+    client = lab.add_host("client", wired=lab.internet)
+    client.wired.start_capture()
+
+    def send_stun_request(transaction_id):
+        header = r"\x00\x01\x00\x00\x21\x12\xa4\x42"
+        destination = f"/dev/udp/{server.wired.ipv4}/{RELAY_PORT}"
+        client.run_script(f"""bash -c 'printf "{header}{transaction_id}" > {destination}'""")
+
+    def list_answered_ids():
+        send_stun_request("after resume")
+        packets = client.wired.read_capture()
+        return {each.payload[8:20] for each in packets if each.source[1] == RELAY_PORT}
+
+    server.process.pause()
+    time.sleep(0.1)
+    send_stun_request("during pause")
+    time.sleep(0.5)
+    server.process.resume()
+    assert wait_until(list_answered_ids, "a STUN response") == {b"after resume"}

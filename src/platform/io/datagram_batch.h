@@ -46,8 +46,6 @@ class ReceiveBatch {
   std::span<const ReceivedDatagram> read_socket(int descriptor, const SocketAddress& bound_address);
   /// Returns true if the last read filled every message, so that more datagrams may be queued.
   [[nodiscard]] bool is_full() const { return used_message_count_ == headers_.size(); }
-  /// Valid for the timestamps of the datagrams of the last read.
-  [[nodiscard]] const WallClockConverter& get_wall_clock() const { return wall_clock_; }
 
  private:
   struct Slot {
