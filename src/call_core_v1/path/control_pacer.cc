@@ -21,7 +21,7 @@ constexpr Duration kMoveDuration = 12s;
 void ControlPacer::set_connection_count(std::size_t connection_count, TimePoint now) {
   const double rate = kBaseRate + kRatePerConnection * static_cast<double>(connection_count);
   bucket_.set_limits(rate, std::min(rate * kBurstSeconds, kMaxBurstCount), now);
-  move_bucket_.set_limits(rate, 1 + rate * to_seconds(kTimerTolerance), now);
+  move_bucket_.set_limits(rate, std::max(1.0, rate * to_seconds(kTimerTolerance)), now);
   token_interval_ = std::chrono::ceil<Duration>(std::chrono::duration<double>(1 / rate));
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cstddef>
 #include <list>
 
 #include "base/ids.h"
@@ -10,8 +11,7 @@
 
 namespace roamlink {
 
-/// The connections that wait for tokens of one bucket, in order of arrival. Each has its own retry
-/// time, one token after its predecessor's, so a token wakes one connection however many wait.
+/// The connections that wait for tokens of one bucket, in order of arrival. The first few all retry at the next token, so none is delayed by a predecessor that no longer needs it. Each later one retries one token after its predecessor, so the wake-ups per token are bounded however many wait.
 class WaiterQueue {
  public:
   /// Returns the retry time of `peer`, and appends it unless it is waiting. The next token is
@@ -20,14 +20,17 @@ class WaiterQueue {
                                      TimePoint now) {
     for (; !peers_.empty() && retry_times_.at(peers_.front()) <= now; peers_.pop_front())
       retry_times_.erase(peers_.front());
-    const TimePoint free_time =
-        peers_.empty() ? token_time : retry_times_.at(peers_.back()) + token_interval;
-    const auto [entry, is_new] = retry_times_.try_emplace(peer, std::max(token_time, free_time));
+    const bool is_short = peers_.size() < kMaxContenderCount;
+    const TimePoint last_time = peers_.empty() ? token_time : retry_times_.at(peers_.back());
+    const auto [entry, is_new] = retry_times_.try_emplace(
+        peer, std::max(token_time, last_time + (is_short ? Duration{} : token_interval)));
     if (is_new) peers_.push_back(peer);
-    return entry->second;
+    return is_short ? token_time : entry->second;
   }
 
  private:
+  static constexpr std::size_t kMaxContenderCount = 8;
+
   std::list<DeviceId> peers_;  ///< In ascending order of retry time.
   absl::flat_hash_map<DeviceId, TimePoint> retry_times_;
 };
