@@ -28,6 +28,7 @@ struct InitOptions : FleetOptions {
 
 struct RevokeOptions : RevocationOptions {
   std::vector<std::string> names;
+  bool allows_unknown_names = false;
 };
 
 Result<void> run_init(const InitOptions& options) {
@@ -65,7 +66,7 @@ Result<void> run_init(const InitOptions& options) {
 Result<void> sign_revocation(const RevokeOptions& options) {
   auto fleet = open_fleet(options, options.names, /*is_revocation=*/true);
   if (!fleet) return tl::unexpected(fleet.error());
-  return fleet->revoke_devices(options.names).map([&] {
+  return fleet->revoke_devices(options.names, options.allows_unknown_names).map([&] {
     const std::uint64_t epoch = fleet->get_authority().get_pool_map()->get_epoch();
     print_record(
         options.is_json, {{"event", "devices_revoked"}, {"names", options.names}, {"epoch", epoch}},
@@ -74,7 +75,8 @@ Result<void> sign_revocation(const RevokeOptions& options) {
 }
 
 Result<void> run_revoke(const RevokeOptions& options) {
-  return sign_revocation(options).and_then([&] { return publish_revocation(options); });
+  return sign_revocation(options).and_then(
+      [&] { return publish_revocation(options, options.names); });
 }
 
 Result<void> run_list(const FleetOptions& options) {
@@ -115,6 +117,9 @@ void add_revoke_command(CLI::App& fleet) {
        "roamlink fleet revoke --fleet-dir fleet alice"},
       options, run_revoke);
   command.add_option("NAME", options->names, "Device names")->required();
+  command.add_flag("--unknown", options->allows_unknown_names,
+                   "Also accept names that neither the fleet directory nor the pool knows, such as "
+                   "those enrolled after a backup");
   add_publication_flag(command, *options);
 }
 
@@ -134,11 +139,17 @@ Result<FleetDirectory> open_fleet(const RevocationOptions& options,
                             names);
 }
 
-Result<void> publish_revocation(const RevocationOptions& options) {
-  if (options.skips_publication) return {};
-  return deliver_revocation(options.fleet_directory, options.is_json).and_then([&] {
-    return verify_revocations(options.fleet_directory);
-  });
+Result<void> publish_revocation(const RevocationOptions& options,
+                                std::span<const std::string> names) {
+  const std::string& directory = options.fleet_directory;
+  const Result<void> published = options.skips_publication
+                                     ? Result<void>()
+                                     : deliver_revocation(directory, options.is_json).and_then([&] {
+                                         return verify_revocations(directory);
+                                       });
+  return published.and_then([&] { return FleetDirectory::open(directory); })
+      .and_then(
+          [&](const FleetDirectory& fleet) { return fleet.check_serials_are_distinct(names); });
 }
 
 void add_fleet_command(CLI::App& app) {
