@@ -11,7 +11,10 @@
 
 namespace roamlink {
 
-/// The connections that wait for tokens of one bucket, in order of arrival. The first few all retry at the next token, so none is delayed by a predecessor that no longer needs it. Each later one retries one token after its predecessor, so the wake-ups per token are bounded however many wait.
+/// The connections that wait for tokens of one bucket, in order of arrival. The first few all retry
+/// at the next token, so none is delayed by a predecessor that no longer needs it. Each later one
+/// retries one token after its predecessor, so the wake-ups per token are bounded however many
+/// wait.
 class WaiterQueue {
  public:
   /// Returns the retry time of `peer`, and appends it unless it is waiting. The next token is
