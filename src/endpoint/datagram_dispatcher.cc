@@ -165,6 +165,7 @@ void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimeP
   // A peer that has not yet received the revocation would report a reset as a restart.
   if (context_.paths.directory.is_revoked() || context_.table.is_revoked_id(id)) return;
   if (context_.may_be_copy) return;  // The connection may be one of the device's real process.
+  if (context_.paths.input_clock.is_request_expired()) return;
   if ((source.relay && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
   const Bytes reset = encode_peer_datagram(
       StatelessReset{id, context_.keys.compute_reset_token(id), context_.keys.get_instance()});
