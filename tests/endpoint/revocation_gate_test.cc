@@ -104,6 +104,28 @@ TEST_F(RevocationGateTest, RunningTransferWaitsForThePoolAfterAnOutageOrAPause) 
   EXPECT_EQ(count_events<TransferFailedEvent>(alice), 1);
 }
 
+TEST_F(RevocationGateTest, IdleStreamWaitsForThePoolAfterAnOutage) {
+  bob.settings.transfer.accepts_streams = true;
+  network.restart_phone(bob);
+  TransferManager& transfers = alice.core->get_transfers();
+  const TransferId id = transfers.open_stream("bob", "log", network.now).value();
+  network.run_for(1s);
+  const Bytes data(900);
+  ASSERT_EQ(transfers.write_stream(id, 0, data, network.now), data.size());
+  network.run_for(2s);
+  ASSERT_GT(count_file_packets(alice), 0);
+  alice.set_connectivity(false);
+  revoke_bob_unnoticed();
+  network.run_for(10s);
+  alice.set_connectivity(true);
+  alice.sent_datagrams.clear();
+  alice.pool_return_time = network.now + 2s;
+  ASSERT_EQ(transfers.write_stream(id, data.size(), data, network.now), data.size());
+  network.run_for(10s);
+  EXPECT_EQ(count_file_packets(alice), 0);
+  EXPECT_EQ(count_events<TransferFailedEvent>(alice), 1);
+}
+
 TEST_F(RevocationGateTest, ReachablePoolDelaysAFileByARoundTrip) {
   bob.pool_return_time = kDistantPast;
   deliver_first_file();
