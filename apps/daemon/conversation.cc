@@ -262,7 +262,7 @@ void Conversation::add_incoming_call(const IncomingCallEvent& call) {
   event["is_group"] = call.is_group;
   event["priority"] = to_string(call.options.priority);
   report_event(event);
-  report_bridge_format(members_[call.call]);
+  report_bridge_format(call.call, members_[call.call]);
   invite_group_owner(members_[call.call]);
   if (!is_other_group(call.call)) {
     handle_connection();
@@ -515,25 +515,32 @@ bool Conversation::check_frame_format(CallId call, const Frame& frame) {
   if (!format) {
     return is_playable;
   }
-  const Call handle = context_.endpoint.get_call(call);
   if (member.is_outgoing && member.is_group) {
     (void)context_.endpoint.get_group_call(call).remove_member(frame.speaker);
   } else if (member.is_outgoing) {
-    handle.close();
+    context_.endpoint.get_call(call).close();
   } else if (frame.speaker == member.peer) {
-    // Leaving a group waits for the disk.
-    context_.tasks.start_task([handle] { (void)handle.decline(); });
+    decline_call(call);
   } else {
     handle_media_warning(fmt::format(fmt::runtime(describe_peer_format(*format)), frame.speaker));
   }
   return false;
 }
 
-void Conversation::report_bridge_format(Member& member) {
+void Conversation::decline_call(CallId call) {
+  // Leaving a group waits for the disk.
+  context_.tasks.start_task(
+      [handle = context_.endpoint.get_call(call)] { (void)handle.decline(); });
+}
+
+void Conversation::report_bridge_format(CallId call, Member& member) {
   const std::optional<ForeignFormat> format = bridge_format_.get_foreign_format();
   if (format && member.label == kOpusLabel && !std::exchange(member.has_format_warning, true)) {
     handle_media_warning(fmt::format("the call from {} carries Opus, but {}", member.peer,
                                      describe_bridge_format(*format)));
+    if (options_.is_receive_only) {
+      decline_call(call);
+    }
   }
 }
 
@@ -792,6 +799,12 @@ void Conversation::update_bitrate() {
 }
 
 void Conversation::send_frame(ByteView payload, FrameOptions options) {
+  if (!options_.media.udp_bridge.empty()) {
+    (void)bridge_format_.check_frame(payload);
+    for (auto& [id, member] : members_) {
+      report_bridge_format(id, member);
+    }
+  }
   if (options_.is_receive_only) {
     if (!members_.empty() && std::has_single_bit(++rejected_frame_count_)) {
       handle_media_warning(fmt::format(
@@ -801,16 +814,12 @@ void Conversation::send_frame(ByteView payload, FrameOptions options) {
     }
     return;
   }
-  if (!options_.media.udp_bridge.empty()) {
-    (void)bridge_format_.check_frame(payload);
-  }
   // Every call gets the same submit time, also if this thread is descheduled between two.
   const TimePoint submit_time = read_clock() - options.age;
-  for (auto& [id, member] : members_) {
+  for (const auto& [id, member] : members_) {
     if (!sends_to(id, member)) {
       continue;
     }
-    report_bridge_format(member);
     options.age = read_clock() - submit_time;
     const Result<void> result = context_.endpoint.get_call(id).send_frame(payload, options);
     // It also fails once the call is closed.

@@ -159,8 +159,10 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// Returns whether the built-in audio may decode `frame`. Once the speaker's format is foreign,
   /// warns and ends the call with that speaker.
   [[nodiscard]] bool check_frame_format(CallId call, const Frame& frame);
-  /// Warns once per answered call that expects Opus if the bridge sends another format.
-  void report_bridge_format(Member& member);
+  void decline_call(CallId call);
+  /// Warns once per answered call that expects Opus if the bridge sends another format. A
+  /// bridge that only receives also declines the call, because the caller cannot see its format.
+  void report_bridge_format(CallId call, Member& member);
   void report_closure(CallId call, const std::string& peer, CloseReason reason, bool is_last);
   void report_event(const Json& event) const;
   /// `message` has one placeholder for the peer's name, which is `peer` unless that is empty.

@@ -63,6 +63,15 @@ def test_audio_caller_refuses_rtp_bridge(alice, bob, bridge, tone, tmp_path):
     assert output.read_bytes() == earlier_recording
 
 
+def test_rtp_bridge_that_only_receives_declines_audio_caller(alice, bob, bridge, tone):
+    up = bob.start_command("up", bridge.option)
+    up.wait_for_event("registered")
+    with send_rtp(bridge):
+        call = alice.run_command("call", "bob", "--input", tone, expected_status=1)
+    assert call.wait_for_event("call_closed")["reason"] == "declined"
+    assert "sends RTP" in up.wait_for_event("call_closed")["message"]
+
+
 @pytest.mark.parametrize("is_group", [False, True])
 def test_audio_callee_declines_rtp_bridge(alice, bob, carol, bridge, tmp_path, is_group):
     callees = [bob, carol] if is_group else [bob]

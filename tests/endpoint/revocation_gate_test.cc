@@ -52,7 +52,7 @@ class RevocationGateTest : public testing::Test {
 
   static std::ptrdiff_t count_file_packets(const Phone& phone) {
     return std::ranges::count_if(phone.sent_datagrams, [](const auto& entry) {
-      return entry.second.traffic_class == TrafficClass::kFile && entry.second.payload.size() > 500;
+      return entry.second.traffic_class == TrafficClass::kFile && entry.second.payload.size() > 200;
     });
   }
 
