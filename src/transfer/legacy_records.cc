@@ -24,6 +24,7 @@ struct Slot {
   StoredTransferRecord stored;
   /// If it differs from the record's id, the record counts only while that one exists.
   TransferId commit_id{};
+  std::uint16_t mount_depth = 0;  ///< Of the receive directory.
 };
 
 /// The contents of the files of a record directory.
@@ -91,7 +92,7 @@ std::optional<Slot> decode_slot(ByteView bytes) {
     if (verify_checksum(bytes, reader)) record.rename_mount_id = mount_id;
   } else if (record.phase == RecordPhase::kTransferring) {
     const auto mount_depth = reader.read<std::uint16_t>();
-    if (verify_checksum(bytes, reader)) record.mount_depth = mount_depth;
+    if (verify_checksum(bytes, reader)) slot.mount_depth = mount_depth;
   }
   return slot;
 }
@@ -157,6 +158,8 @@ void convert_files(LegacyFiles files, bool has_delivery_flag, StoreRows& rows) {
   std::map<TransferId, StoredTransferRecord> records;
   for (auto& [id, slot] : files.slots) {
     if (files.slots.contains(slot.commit_id)) {
+      if (slot.mount_depth > 0)
+        rows.directories.push_back({slot.stored.record.path, 0, slot.mount_depth});
       records[id] = std::move(slot.stored);
     } else {
       files.markers.erase(id);
@@ -170,7 +173,6 @@ void convert_files(LegacyFiles files, bool has_delivery_flag, StoreRows& rows) {
         (has_marker || (has_delivery_flag && record.phase <= RecordPhase::kSuspended))) {
       record.is_offered = record.may_be_delivered = true;
     }
-    if (record.mount_depth > 0) rows.directories.push_back({record.path, 0, record.mount_depth});
     rows.records.push_back(std::move(stored));
   }
   for (auto& [id, record] : files.markers) {

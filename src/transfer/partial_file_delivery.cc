@@ -113,8 +113,12 @@ TransferResult<PartialFile::DeliveryStep> PartialFile::deliver_file(FileSystem& 
     }
     // The receive directory was renamed or replaced, or a file system was mounted.
     if (!is_same_directory(*destination->get_staging_directory(), *staging_directory_)) {
-      target = receive_directory_->share_directory(destination->get_staging_directory());
-      step = DeliveryStep::kMoveStarted;
+      step = open_destination(file_system, record_.path, Subdirectories::kExisting)
+                 .map([&](const DirectoryChain& /*registered*/) {
+                   target =
+                       receive_directory_->share_directory(destination->get_staging_directory());
+                   return DeliveryStep::kMoveStarted;
+                 });
       break;
     }
     const Result<DeliveryStep> renamed = rename_into(file_system, *destination);
@@ -157,7 +161,12 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
     return renamed;
   };
   if (!verifier.is_unchanged()) return DeliveryStep::kFileChanged;
-  const Result<void> prepared = verifier.get_name() == ready_name ? Result<void>() : create_intent_marker(*staging_directory_, record_.id).and_then([&] { return verifier.rename_file(ready_name); });
+  const Result<void> prepared =
+      verifier.get_name() == ready_name
+          ? Result<void>()
+          : create_intent_marker(*staging_directory_, record_.id).and_then([&] {
+              return verifier.rename_file(ready_name);
+            });
   return prepared.and_then([&] { return staging_directory_->sync(); })
       .and_then([&] {
         return create_stored_file(final_directory, get_base_name(delivery_->record.name),
@@ -188,7 +197,9 @@ Result<void> PartialFile::complete_rename(FileSystem& file_system, const std::st
   record_.path = root;
   // One directory suffices for an atomic rename, unless the file has already left it.
   Result<void> synced = sync_if_present(final_directory);
-  if (synced && (final_directory == nullptr || !final_directory->get_info(std::string(get_base_name(record_.stored_name))) || !file_system.has_atomic_rename(final_directory->get_path()))) {
+  if (synced && (final_directory == nullptr ||
+                 !final_directory->get_info(std::string(get_base_name(record_.stored_name))) ||
+                 !file_system.has_atomic_rename(final_directory->get_path()))) {
     synced = sync_if_present(staging_directory_.get());
   }
   if (!synced) {

@@ -69,8 +69,8 @@ TransferResult<DirectoryChain> ReceiveDirectory::open_destination(FileSystem& fi
       return DirectoryChain::open(file_system, path, creates_all ? "" : preferred_path);
     });
     if (!chain) return chain;
-    return chain->create_subdirectories(creates_all ? name : "")
-        .and_then([&] { return store_identities(file_system, *chain); })
+    return (creates_all ? chain->create_subdirectories(name)
+                        : store_identities(file_system, *chain))
         .and_then([&] { return std::move(chain); });
   };
   for (unsigned attempt_count = 1;; ++attempt_count) {

@@ -36,7 +36,8 @@ class ReceiveDirectory {
 
   enum class Subdirectories : std::uint8_t { kExisting, kAll };
   /// Opens the receive directory `path`, which it creates if necessary, and below it the
-  /// directories of the transfer name `name`. Fails as `check_mounts` does.
+  /// directories of the transfer name `name`. Fails as `check_mounts` does. Only
+  /// Subdirectories::kExisting stores identities.
   TransferResult<DirectoryChain> open_destination(FileSystem& file_system, const std::string& path,
                                                   std::string_view name,
                                                   Subdirectories subdirectories);

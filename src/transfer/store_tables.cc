@@ -43,7 +43,6 @@ struct Table<StoredTransferRecord> {
     visit("path", record.path);
     visit("stored_name", record.stored_name);
     visit("rename_mount_id", record.rename_mount_id);
-    visit("mount_depth", record.mount_depth);
     visit("submission_index", record.submission_index);
     visit("is_inspected", record.is_inspected);
     visit("is_offered", record.is_offered);

@@ -27,24 +27,21 @@ struct TransferRecord {
   TransferFailure failure{};  ///< Valid in RecordPhase::kFailed.
   bool is_size_final = true;  ///< False while a stream is open.
   std::uint64_t size = 0;
-  /// Sender: FileInfo::modification_stamp of the source. Receiver, in RecordPhase::kPublishing: the
-  /// inode of `path`, or zero.
+  /// Sender: FileInfo::modification_stamp of the source. Receiver, in RecordPhase::kPublishing:
+  /// zero, unless a release without intent markers stored the record.
   std::uint64_t source_stamp = 0;
   /// The acknowledged prefix. The sender's hash is instead that of all `size` bytes, or zero: a
   /// file has it on completion, and a stream after each write.
   PrefixDigest acknowledged;
   std::string peer;
   std::string name;
-  /// The sender's source file, or the directory of the receiver's partial file.
+  /// The sender's source file, or the receive directory.
   std::string path;
   /// Receiver: the final path, relative to `path`. Before RecordPhase::kPublishing, the directory
   /// to which the partial file is being moved, if any.
   std::string stored_name;
-  /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id under which the rename
-  /// succeeded, or zero.
+  /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id of the rename, or zero.
   std::uint64_t rename_mount_id = 0;
-  /// Receiver, in RecordPhase::kTransferring: FileSystem::get_mount_depth of `path`, or zero.
-  std::uint16_t mount_depth = 0;
 
   // Only the sender has the remaining members.
   std::uint64_t submission_index = 0;  ///< Orders the queue. 0 before release 0.3.0.

@@ -265,11 +265,13 @@ TEST_P(LegacyRenameTest, FileArrivesOnce) {
   TransferRecord record = take_stored_records(bob).at(0).record;
   const std::string partial_path = get_partial_path(kReceiveDirectory, id);
   disk.put_file(partial_path, SparseContent(kFileSize, kFileSize));
-  record.acknowledged = hash_prefix(*disk.open_file(partial_path, OpenMode::kRead).value(), kFileSize)->get_digest();
+  record.acknowledged =
+      hash_prefix(*disk.open_file(partial_path, OpenMode::kRead).value(), kFileSize)->get_digest();
   record.phase = RecordPhase::kPublishing;
   record.stored_name = "map";
   record.source_stamp = disk.get_info(kReceiveDirectory)->inode;
-  if (GetParam() == LegacyNames::kMoved) record.rename_mount_id = disk.get_mount_id(kReceiveDirectory);
+  if (GetParam() == LegacyNames::kMoved)
+    record.rename_mount_id = disk.get_mount_id(kReceiveDirectory);
   if (GetParam() != LegacyNames::kPartial) {
     const char* path = GetParam() == LegacyNames::kFinal ? "/inbox/map" : "/archived";
     ASSERT_THAT(disk.rename_file(partial_path, path), IsOk());
@@ -288,7 +290,8 @@ TEST_P(LegacyRenameTest, FileArrivesOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachState, LegacyRenameTest,
-                         testing::Values(LegacyNames::kPartial, LegacyNames::kFinal, LegacyNames::kMoved, LegacyNames::kLost));
+                         testing::Values(LegacyNames::kPartial, LegacyNames::kFinal,
+                                         LegacyNames::kMoved, LegacyNames::kLost));
 
 TEST(NonAtomicRenameTest, PowerLossAtEveryOperationLosesNoFile) {
   std::size_t loss_count = 0;

@@ -96,7 +96,8 @@ class PosixDirectory final : public Directory {
   }
 
   Result<void> link_file(const std::string& name, const std::string& link_name) override {
-    const int status = linkat(descriptor_->get(), name.c_str(), descriptor_->get(), link_name.c_str(), 0);
+    const int status =
+        linkat(descriptor_->get(), name.c_str(), descriptor_->get(), link_name.c_str(), 0);
     return check_storage_status(status, "link a file in", path_);
   }
 
