@@ -50,10 +50,12 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
           !is_renamed_ && (error.is_result_unknown || record_.path != directory);
       if (!may_be_permanent) return is_done;
       error.is_mount_missing = false;
-      is_done =
-          fail_once(error, "if that lasts, the next attempt receives the file again")
-              .and_then([&] { return withdraw_intent(file_system).map_error(to_receiver_error); })
-              .map([] { return true; });
+      is_done = fail_once(error, "if that lasts, the next attempt receives the file again")
+                    .and_then([&] {
+                      return withdraw_intent(file_system, RecordPhase::kTransferring)
+                          .map_error(to_receiver_error);
+                    })
+                    .map([] { return true; });
       if (!is_done) return is_done;
     }
   }

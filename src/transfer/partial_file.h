@@ -103,8 +103,9 @@ class PartialFile {
   Result<DeliveryStep> deliver_stream(FileSystem& file_system);
   TransferResult<DeliveryStep> deliver_file(FileSystem& file_system);
   Result<DeliveryStep> rename_into(FileSystem& file_system, const DirectoryChain& destination);
-  /// Returns the record to RecordPhase::kTransferring. Precondition: the file was not renamed.
-  Result<void> withdraw_intent(FileSystem& file_system);
+  /// Restores the partial file, and stores an intent in `phase` without its name.
+  /// Precondition: the file was not renamed.
+  Result<void> withdraw_intent(FileSystem& file_system, RecordPhase phase);
   /// Makes the rename durable, and then `record_` in RecordPhase::kCompleted with the path `root`.
   Result<void> complete_rename(FileSystem& file_system, const std::string& root,
                                Directory* final_directory);

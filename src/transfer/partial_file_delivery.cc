@@ -126,7 +126,9 @@ TransferResult<PartialFile::DeliveryStep> PartialFile::deliver_file(FileSystem& 
     if (is_renamed_.value_or(true)) return step;
     if (renamed || renamed.error().code != ErrorCode::kNotFound) break;
   }
-  const Result<void> withdrawn = withdraw_intent(file_system).and_then([&] {
+  // After an error, the next start repeats the delivery without the sender.
+  const RecordPhase phase = step ? RecordPhase::kTransferring : RecordPhase::kPublishing;
+  const Result<void> withdrawn = withdraw_intent(file_system, phase).and_then([&] {
     return target ? start_move(staging_directory_, target, delivery_->record.size) : Result<void>();
   });
   if (step && !withdrawn) return tl::unexpected(to_receiver_error(withdrawn.error()));
@@ -181,13 +183,13 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
       });
 }
 
-Result<void> PartialFile::withdraw_intent(FileSystem& file_system) {
+Result<void> PartialFile::withdraw_intent(FileSystem& file_system, RecordPhase phase) {
   const Result<void> restored =
       staging_directory_ ? restore_partial_file(*staging_directory_, record_.id) : Result<void>();
   if (record_.phase != RecordPhase::kPublishing) return restored;
   // Also after an error, because a later loss of the ready file must not count as a delivery.
   TransferRecord record = record_;
-  record.phase = RecordPhase::kTransferring;
+  record.phase = phase;
   record.stored_name.clear();
   return save_record(file_system, std::move(record)).and_then([&] { return restored; });
 }
@@ -286,7 +288,7 @@ TransferResult<bool> PartialFile::recover_rename(FileSystem& file_system,
   staging_directory_ = evidence.staging_directory;
   const Result<void> result =
       *is_renamed_ ? complete_rename(file_system, recovery_->root, evidence.final_directory.get())
-                   : withdraw_intent(file_system);
+                   : withdraw_intent(file_system, RecordPhase::kTransferring);
   // The file may have had both names.
   if (result && *is_renamed_ && staging_directory_)
     std::ignore = remove_staging_files(*staging_directory_, record_.id);

@@ -146,12 +146,13 @@ Result<void> remove_staging_files(FileSystem& file_system, const TransferRecord&
 Result<RenameEvidence> inspect_rename(FileSystem& file_system, const std::string& root,
                                       const TransferRecord& record) {
   using State = RenameEvidence::State;
-  RenameEvidence evidence;
+  const bool has_intent = !record.stored_name.empty();
+  RenameEvidence evidence{.state = has_intent ? State::kUnknown : State::kNotRenamed};
   const auto opened = open_staging_chain(file_system, root, record);
   if (!opened) return tl::unexpected(opened.error());
   if (!*opened) return evidence;
   const DirectoryChain& chain = **opened;
-  if (chain.get_relative_path() == remove_last_component(record.stored_name)) {
+  if (has_intent && chain.get_relative_path() == remove_last_component(record.stored_name)) {
     evidence.final_directory = chain.get_directories().back();
   }
   const auto partial_directory = find_staged_file(chain, record.id);
@@ -163,6 +164,7 @@ Result<RenameEvidence> inspect_rename(FileSystem& file_system, const std::string
       return evidence;
     });
   }
+  if (!has_intent) return evidence;
   const auto marker_directory = chain.find_entry(get_intent_marker_name(record.id));
   if (!marker_directory) return tl::unexpected(marker_directory.error());
   // Only a power loss or a removed card loses a rename, and either ends the mount.

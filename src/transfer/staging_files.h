@@ -56,7 +56,7 @@ struct RenameEvidence {
   };
 
   State state = State::kUnknown;
-  std::shared_ptr<Directory> staging_directory;  ///< Null for State::kUnknown.
+  std::shared_ptr<Directory> staging_directory;  ///< Null without hidden files.
   std::shared_ptr<Directory> final_directory;    ///< Null if it does not exist.
 };
 

@@ -10,7 +10,7 @@ namespace roamlink {
 enum class RecordPhase : std::uint8_t {
   kTransferring,
   kSuspended,   ///< Sender: resumes only when it is submitted again.
-  kPublishing,  ///< Receiver: verified, and about to be renamed to `stored_name`.
+  kPublishing,  ///< Receiver: verified, and about to be renamed to `stored_name`, if any.
   kCompleted,
   kConfirmed,  ///< Receiver: kept only to recognize a repeated offer.
   kFailed,     ///< Kept only to tell the peer, or for the bytes of a stream.

@@ -123,6 +123,8 @@ def test_files_arrive_once_although_both_ends_lose_power(alice, bob, disks, outb
         if completed_names >= sources.keys():
             break
 
+    bob.start_receiver()  # Deletes the intent markers whose removal the power loss has undone.
+    wait_until(lambda: not any(bob.receive_directory.glob("*.intent")), "the markers' deletion")
     assert read_tree(bob.receive_directory) == sources
 
 
