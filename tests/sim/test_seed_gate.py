@@ -90,6 +90,40 @@ def test_run_without_a_summary_fails(run_gate, write_simulator, script):
     assert "abnormal_exit 6 > 0" in result.stdout
 
 
+@pytest.mark.parametrize(
+    ("old_text", "new_text", "abnormal_count"),
+    [
+        ("fuzz ]] && exit", "fuzz ]] && exit 1", 6),
+        ("exit $status", "((status)) && echo 'a.cc:1:1: runtime error: ' >&2; exit $status", 3),
+    ],
+)
+def test_sanitizer_report_outside_the_run_fails(
+    run_gate, write_simulator, old_text, new_text, abnormal_count
+):
+    simulator = write_simulator(script=FAKE_SIMULATOR.replace(old_text, new_text))
+    result = run_gate(simulator, format_ranges())
+    assert result.returncode == 1
+    assert f"abnormal_exit {abnormal_count} > 0" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("check", "options"), [("late_frame", ()), ("slow_resume", ("--set=a=1",))]
+)
+def test_stale_results_are_refused(run_gate, write_simulator, tmp_path, check, options):
+    path = tmp_path / "shard.json"
+    assert run_gate(write_simulator(), format_ranges(), "--save", path).returncode == 0
+    result = run_gate(write_simulator(check), format_ranges(), *options, "--load", path)
+    assert result.returncode == 2
+    assert "was saved with another simulator" in result.stderr
+
+
+def test_relaxation_is_refused_without_git_history(run_gate, write_simulator, tmp_path):
+    (tmp_path / "release_ranges.toml").write_text(format_ranges())
+    result = run_gate(write_simulator(), format_ranges(all_ceiling=4))
+    assert result.returncode == 2
+    assert "the ceiling of slow_resume rose from 3 to 4" in result.stderr
+
+
 def test_shards_give_the_result_of_one_run(run_gate, write_simulator, tmp_path):
     simulator, ranges = write_simulator(), format_ranges(all_ceiling=2)
     paths = [tmp_path / f"shard{index}.json" for index in range(4)]

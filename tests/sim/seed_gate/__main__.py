@@ -53,6 +53,23 @@ def run_shard(
         return list(executor.map(lambda task: simulator.run_seed(*task), shard))
 
 
+def save_results(path: Path, simulator: Simulator, results: list[SeedResult]) -> None:
+    rows = [asdict(result) for result in results]
+    path.write_text(json.dumps({"digest": simulator.compute_digest(), "results": rows}))
+
+
+def load_results(paths: list[Path], simulator: Simulator) -> list[SeedResult]:
+    """Raise GateError if a file was saved with other inputs than those of `simulator`."""
+    digest = simulator.compute_digest()
+    results: list[SeedResult] = []
+    for path in paths:
+        saved = json.loads(path.read_text())
+        if saved["digest"] != digest:
+            raise GateError(f"{path} was saved with another simulator, case file or --set")
+        results.extend(SeedResult(**row) for row in saved["results"])
+    return results
+
+
 def print_comparisons(
     seed_range: SeedRange, set_name: str, all_results: list[SeedResult]
 ) -> list[Comparison]:
@@ -71,12 +88,11 @@ def run_gate(arguments: argparse.Namespace) -> int:
     generator = arguments.generator or arguments.simulator
     simulator = Simulator(arguments.simulator, generator, arguments.set)
     if arguments.load:
-        rows = [row for path in arguments.load for row in json.loads(path.read_text())]
-        results = [SeedResult(**row) for row in rows]
+        results = load_results(arguments.load, simulator)
     else:
         results = run_shard(arguments, simulator, ranges, set_names[-1])
     if arguments.save:
-        arguments.save.write_text(json.dumps([asdict(result) for result in results]))
+        save_results(arguments.save, simulator, results)
         return 0
 
     failures = [

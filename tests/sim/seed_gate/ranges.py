@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 RANGES_PATH = Path(__file__).with_name("ranges.toml")
+# Beside the ranges file. It bounds the ranges where the git history is absent or truncated.
+RELEASE_RANGES_NAME = "release_ranges.toml"
 # Only these checks of continuity and liveness can have a ceiling. Any other, also a new one, is a
 # safety check.
 CHECKS_WITH_CEILING = (
@@ -94,18 +96,23 @@ def list_relaxations(earlier: dict[str, SeedRange], current: dict[str, SeedRange
 
 
 def load_ranges(path: Path = RANGES_PATH) -> dict[str, SeedRange]:
-    """Read `path`. In a git checkout, refuse it if any ancestor commit has a stricter version."""
+    """Read `path`. Refuse it if the release or an ancestor commit has stricter ranges."""
 
     def run_git(*arguments: str) -> str:
         command = ["git", "-C", str(path.parent), *arguments]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
+    def refuse_relaxations(earlier_text: str, origin: str) -> None:
+        if relaxations := list(list_relaxations(parse_ranges(earlier_text), ranges)):
+            raise GateError(f"{path} is less strict than in {origin}: {'; '.join(relaxations)}")
+
     ranges = parse_ranges(path.read_text())
+    release_path = path.with_name(RELEASE_RANGES_NAME)
+    if path == RANGES_PATH or release_path.exists():
+        refuse_relaxations(release_path.read_text(), RELEASE_RANGES_NAME)
     if not any((directory / ".git").exists() for directory in path.resolve().parents):
         return ranges
     commits = run_git("log", "--full-history", "--format=%h", "--", path.name)
     for commit in commits.split():
-        earlier = parse_ranges(run_git("show", f"{commit}:./{path.name}"))
-        if relaxations := list(list_relaxations(earlier, ranges)):
-            raise GateError(f"{path} is less strict than in {commit}: {'; '.join(relaxations)}")
+        refuse_relaxations(run_git("show", f"{commit}:./{path.name}"), commit)
     return ranges

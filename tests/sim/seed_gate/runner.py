@@ -1,5 +1,6 @@
 """Runs one seed in a process of its own, so that a crash also names its seed."""
 
+import hashlib
 import json
 import shlex
 import subprocess
@@ -13,6 +14,8 @@ CASE_DIRECTORY = Path(__file__).parents[1] / "cases"
 # The counts of frames that were delivered after their deadline, but within P2's documented bounds.
 EXEMPT_FRAME_COUNTS = ("late_frames_on_asymmetric_paths", "late_frames_after_hidden_clock_steps")
 ABNORMAL_EXIT = "abnormal_exit"
+# A report of GCC's UBSan has only the second.
+SANITIZER_MARKERS = ("Sanitizer", "runtime error:")
 
 
 @dataclass(frozen=True)
@@ -30,6 +33,14 @@ class Simulator:
     program: Path
     generator: Path  # The simulator whose `fuzz` generates the scenarios.
     overrides: list[str]
+
+    def compute_digest(self) -> str:
+        """Return a hash of the inputs that determine the result of a seed."""
+        digest = hashlib.sha256(json.dumps(self.overrides).encode())
+        for path in (self.program, self.generator, *sorted(CASE_DIRECTORY.glob("*.toml"))):
+            with path.open("rb") as file:
+                digest.update(hashlib.file_digest(file, "sha256").digest())
+        return digest.hexdigest()
 
     def make_generate_command(self, seed_range: SeedRange, seed: int | str) -> list[str]:
         options = [f"--seeds={seed}", *seed_range.fuzz_options, "--print-scenario"]
@@ -51,11 +62,20 @@ class Simulator:
     def run_seed(self, seed_range: SeedRange, seed: int) -> SeedResult:
         with tempfile.NamedTemporaryFile(suffix=".toml") as fuzz_file:
             if not seed_range.case_file:
-                scenario = run_program(self.make_generate_command(seed_range, seed)).stdout
-                Path(fuzz_file.name).write_text(scenario)
+                generation = run_program(self.make_generate_command(seed_range, seed))
+                if generation.returncode != 0:
+                    return report_abnormal_exit(seed_range, seed, generation)
+                Path(fuzz_file.name).write_text(generation.stdout)
             command = self.make_run_command(seed_range, seed, fuzz_file.name)
             process = run_program([*command, "--json", "--threads=1"])
         return parse_result(seed_range, seed, process)
+
+
+def report_abnormal_exit(
+    seed_range: SeedRange, seed: int, process: subprocess.CompletedProcess[str]
+) -> SeedResult:
+    print(f"{seed_range.name}, seed {seed}: status {process.returncode}\n{process.stderr}")
+    return SeedResult(seed_range.name, seed, [ABNORMAL_EXIT])
 
 
 def parse_result(
@@ -68,10 +88,9 @@ def parse_result(
     if (
         summary is None
         or process.returncode != (1 if summary["violations_by_check"] else 0)
-        or "Sanitizer" in process.stderr
+        or any(marker in process.stderr for marker in SANITIZER_MARKERS)
     ):
-        print(f"{seed_range.name}, seed {seed}: status {process.returncode}\n{process.stderr}")
-        return SeedResult(seed_range.name, seed, [ABNORMAL_EXIT])
+        return report_abnormal_exit(seed_range, seed, process)
     metrics = {metric for each in seed_range.seed_sets.values() for metric in each.max_means}
     return SeedResult(
         seed_range.name,
