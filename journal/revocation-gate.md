@@ -30,7 +30,16 @@ to protect a peer that has just been sent files.
 In `RevocationGateTest`, the revoked phone gets nothing with a pool that is up to 2 s late. With a reachable pool, a
 second file on an idle connection completes within 300 ms. Without a pool, the first file waits 3 s and a call beside it does not.
 
+## A slow pool
+
+With a fixed 3 s, a pool that was unreachable for the first 2 s lost the race at an RTT of 0.7, 1.2, 1.8 and 2.6 s, although the
+phone had measured that RTT. The timeout now grows by three RTTs of the slowest link, in steps of 500 ms, so an RTT below 167 ms changes nothing.
+`SlowPoolTest` leaks nothing at 0.3 to 2.4 s. Waiting 30 s whenever any relay answers was rejected: a phone that reaches one
+home of three would pay that for every burst of files, and that one relay already reports a newer map if it has one.
+
+Short contacts were suspected of restarting the timeout forever. They do not: contacts of 0.5 s, 4 s apart, deliver a file without a pool.
+
 ## Limit
 
-No timeout separates a late pool from an absent one, and files must flow without a pool. A pool that is more than 3 s late
-therefore still loses the race. So does one whose conflicting map has no higher epoch.
+No timeout separates a late pool from an absent one, and files must flow without a pool. A pool that is later than the timeout
+therefore still loses the race, as does one at an RTT of 2.6 s that a starting phone has not yet measured. So does one whose conflicting map has no higher epoch.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "call_core/local_links.h"
 #include "wire/transfer_messages.h"
 
 namespace roamlink {
@@ -14,7 +15,9 @@ constexpr Duration kConfirmationLifetime = 1s;
 constexpr Duration kDownloadTimeout = 30s;
 // Without a pool, only a longer pause costs another timeout.
 constexpr Duration kTimeoutLifetime = 30s;
-// Divides both timeouts, so that it also serves as their timer.
+// A challenge, a proof and the repetition of a lost request.
+constexpr int kRoundTripCount = 3;
+// Divides every timeout, so that it also serves as their timer.
 constexpr Duration kRequestInterval = 500ms;
 // The sender repeats the others.
 constexpr std::size_t kMaxHeldMessageCount = 256;
@@ -25,6 +28,26 @@ bool is_from_sender(ByteView payload) {
                      std::holds_alternative<OfferPart>(*message) ||
                      std::holds_alternative<TransferQuery>(*message) ||
                      std::holds_alternative<TransferAbort>(*message));
+}
+
+/// Returns the RTT to the pool on the slowest link, or zero if no server has answered.
+Duration get_max_pool_rtt(const CoreContext& context) {
+  Duration rtt{};
+  for (const LocalLink* link : context.links.get_links()) {
+    const LinkReachability& reachability = context.directory.get_reachability(link->get_id());
+    if (!reachability.server_rtt) continue;
+    const Duration last_rtt = reachability.min_server_rtt + reachability.queueing_delay;
+    rtt = std::max({rtt, *reachability.server_rtt, last_rtt});
+  }
+  return rtt;
+}
+
+/// Returns how long a check lasts without a confirmation.
+Duration get_check_timeout(const CoreContext& context, const PoolMapStatus& map) {
+  if (map.is_outdated) return kDownloadTimeout;
+  const Duration extension = kRoundTripCount * get_max_pool_rtt(context);
+  return std::min(kPoolConfirmationTimeout + extension - extension % kRequestInterval,
+                  kDownloadTimeout);
 }
 
 }  // namespace
@@ -41,8 +64,7 @@ bool RevocationGate::try_open(TimePoint now) {
   if (!map.is_outdated &&
       map.confirmation_time + kConfirmationLifetime > (is_checking ? check_time_ : now)) {
     state_ = State::kConfirmed;
-  } else if (is_checking &&
-             now >= check_time_ + (map.is_outdated ? kDownloadTimeout : kPoolConfirmationTimeout)) {
+  } else if (is_checking && now >= check_time_ + get_check_timeout(context_, map)) {
     state_ = State::kTimedOut;
   } else {
     return false;

@@ -8,7 +8,7 @@
 
 namespace roamlink {
 
-/// Covers the fifth request of a new link, at 2.4 s, or two round trips over a satellite.
+/// Covers the fifth request of a new link, at 2.4 s. A measured RTT to the pool extends it.
 inline constexpr Duration kPoolConfirmationTimeout = 3s;
 
 /// Withholds the offers and the bytes of outgoing transfers while the pool may have a revocation of

@@ -49,7 +49,7 @@ void LocalNetwork::start_pool() {
     const LinkId link{destination.get_ip()[1]};
     Phone& receiver = phones_.at(destination.get_ip()[3] - 1);
     if (now < receiver.pool_return_time) return;
-    transits_.emplace(now + segments.at(to_underlying(link)).delay,
+    transits_.emplace(now + segments.at(to_underlying(link)).delay + receiver.pool_delay,
                       Transit{&receiver, {{link, source}, {}, payload}});
   };
   pool_.emplace(fleet_, random_, send, now);

@@ -48,6 +48,7 @@ struct Phone {
   bool can_send = true;     ///< If false, the network drops the phone's datagrams.
   bool can_receive = true;  ///< If false, the network drops datagrams for the phone.
   TimePoint pool_return_time = kDistantPast;  ///< Until then, no server is reachable.
+  Duration pool_delay{};                      ///< Added to each datagram from a server.
   /// The process does not run, and datagrams wait in `socket_backlog` with their arrival times.
   bool is_paused = false;
   std::vector<std::pair<TimePoint, RecordedDatagram>> socket_backlog;

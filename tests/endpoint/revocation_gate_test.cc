@@ -38,7 +38,7 @@ class RevocationGateTest : public testing::Test {
   void expect_no_leak(Duration delay) {
     bob.events.clear();
     alice.pool_return_time = network.now + delay;
-    network.run_for(10s);
+    network.run_for(10s + 20 * alice.pool_delay);
     EXPECT_TRUE(alice.core->get_pool_map().is_revoked(bob.identity->certificate));
     EXPECT_THAT(bob.get_events<TransferEvent>(), testing::IsEmpty());
   }
@@ -148,6 +148,71 @@ TEST_F(RevocationGateTest, WithoutAPoolOnlyTheFirstFileWaitsAndNoCall) {
   network.run_for(300ms);
   EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 2);
 }
+
+TEST_F(RevocationGateTest, RunningTransferWaitsForThePoolAfterAnAnnouncedSuspend) {
+  alice.storage.get_file_system().put_file("/map", SparseContent(1, 1 << 30));
+  send_file("map");
+  network.run_for(400ms);
+  ASSERT_GT(count_file_packets(alice), 0);
+  // The suspend is too short to end a path, so only its announcement closes the gate.
+  alice.is_paused = true;
+  alice.pool_return_time = kNever;
+  network.revoke_phone(bob);
+  network.run_for(100ms);
+  alice.is_paused = false;
+  alice.core->handle_clock_discontinuity(network.now);
+  alice.sent_datagrams.clear();
+  alice.pool_return_time = network.now + 1s;
+  network.run_for(10s);
+  EXPECT_EQ(count_file_packets(alice), 0);
+  EXPECT_EQ(count_events<TransferFailedEvent>(alice), 1);
+}
+
+TEST_F(RevocationGateTest, WithoutAPoolShortContactsDeliverAFile) {
+  alice.pool_return_time = kNever;
+  network.run_for(2s);
+  send_file("map");
+  for (int contact_index = 0; contact_index < 12; ++contact_index) {
+    bob.set_connectivity(true);
+    network.run_for(500ms);
+    bob.set_connectivity(false);
+    network.run_for(4s);
+  }
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 1);
+}
+
+/// The parameter is the RTT to the pool in milliseconds.
+class SlowPoolTest : public RevocationGateTest, public testing::WithParamInterface<int> {
+ protected:
+  SlowPoolTest() { alice.pool_delay = std::chrono::milliseconds(GetParam()); }
+};
+
+TEST_P(SlowPoolTest, QueuedFileWaitsAfterARestart) {
+  bob.set_connectivity(false);
+  send_file("queued");
+  revoke_bob_unnoticed();
+  bob.set_connectivity(true);
+  network.restart_phone(alice);
+  expect_no_leak(0s);
+}
+
+TEST_P(SlowPoolTest, NewFileWaitsThroughALossOfRequests) {
+  network.run_for(120s);
+  revoke_bob_unnoticed();
+  send_file("map");
+  expect_no_leak(2s);
+}
+
+TEST_P(SlowPoolTest, FileStillFlowsWhenThePoolDisappears) {
+  network.run_for(120s);
+  alice.pool_return_time = kNever;
+  network.run_for(2s);
+  send_file("map");
+  network.run_for(5s + 3 * alice.pool_delay);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowPoolTest, testing::Values(700, 1200, 2400));
 
 }  // namespace
 }  // namespace roamlink::test
