@@ -1,0 +1,6 @@
+foreach(program dispatcher_endpoint dispatcher_phones)
+  add_executable(${program} ${program}.cc)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE roamlink_app_common roamlink_driver roamlink_virtual_storage)
+endforeach()
