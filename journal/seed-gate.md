@@ -55,3 +55,41 @@ Exact ceilings do not pass a neutral change. Starting the talk 3 ms later (`--se
 seeds of the first four ranges at 247, and yet puts 10 of their 25 rows above the ceiling: for example `slow_resume` in `groups` 18 against 12, and
 2 against 1 in the original seeds of `basic`. It also removes the late frame and changes `slow_recovery` from 7 to 3. A change of timing
 therefore passes only with a gain well beyond this variation, and one repaired seed proves nothing.
+
+## Independent check with planted regressions
+
+Sixteen regressions were planted, one at a time, in 9d0fbe80, whose product is that of 135b294. Each ran the 774 original seeds.
+"List" applies the rules of the old seed tests to those runs, and counts the seeds that they reject; without a regression the runs
+reproduce the seeds of `known_failures.txt` exactly. "Gate" counts the rows above their ceiling, beyond those that 135b294 fails.
+
+| Regression | List | Gate | Example |
+|---|---|---|---|
+| Frames expire 5 ms later | 4 | 3 | `late_frame` in `basic` |
+| Leases expire 200 ms later | 2 | 3 | `media_without_lease` in `groups` |
+| Unanswered media may last 40 ms longer | 1 | **0** | See below |
+| Unanswered media may last 300 ms longer | 0 | 0 | |
+| One frame in 512 can be delivered twice | 73 | 6 | `duplicate_or_reordered_frame` |
+| Some file writes omit their last byte | 196 | 18 | `acknowledged_bytes_missing` |
+| One server of three is a quorum | 45 | 7 | `update_not_visible` |
+| Servers vote before `fsync` | 13 | 5 | `update_not_visible` in `field` |
+| Failover after 160 ms, not 60 | 4 | 3 | `slow_resume` in `field`, 6 against 5 |
+| No frame is sent again | 4 | 2 | `unexplained_loss` in `field`, 8 against 7 |
+| No copies on fallback paths after a failure | 5 | 3 | `slow_resume` in `guests`, 3 against 2 |
+| The search for a voice path starts after 200 ms, not 100 | 9 | 3 | `unexplained_loss` in `field`, 10 against 7 |
+| Bindings hedge after 250 ms, not 100 | 3 | 2 | `registry_stuck` in `field` |
+| A group's trial of a relay lasts 40 ms, not 400 | 1 | 1 | `slow_resume` in `groups`, 2 against 1 |
+| A crew member query follows a failure after 245 ms, not 45 | 0 | 0 | Also 0 on all seeds of `guests` and `field` |
+| A group redials after 4 s, not 250 ms | 0 | 0 | Also 0 on all seeds of `groups` |
+
+Both detect twelve, and neither detects three. The list alone detects the 40 ms on the original seeds, and not by a check of leases:
+`transfer_stuck` moves from seed 3101434 to 3000021, and the count stays 1. A count cannot see such an exchange. Seed 3101434 was an expected
+failure outside the list, so joining it to the original seeds gave the first 100 seeds of `field` that allowance. On all seeds of `field`
+the gate does see this regression, equally by luck: `slow_recovery` 8 against 7. Neither kind of test guards the limit on unanswered media.
+
+Every ceiling equals the count of 135b294; those of the first four ranges were counted again with `fuzz --list-failures`, without the gate's runner.
+A missing shard and a crash already failed the gate. These passed it, and now fail:
+
+- Saved results of another binary, case file or `--set`. Each file now has a hash of these inputs.
+- A raised ceiling in an export or a shallow clone. `release_ranges.toml` now bounds the ranges, in addition to the history. A ceiling that was
+  lowered later can still return to the release's count there.
+- A generator that failed after printing its scenario, and a UBSan report after the summary of a seed with violations.
