@@ -7,3 +7,4 @@
   `Endpoint::close` defers them too.
 - **Remains:** A failure is not stored until its event is taken, so a kill, or a `close` with untaken events, drops the event.
 - **Test:** `tests/known_issues/test_files_failure_at_shutdown.py`.
+- **Replaced in 0.4.0** by stored failure events ([transfer-database.md](transfer-database.md)). The tests are now in `tests/transfer/test_stored_events.py`.

@@ -8,3 +8,4 @@
 - **Test:** `SenderStorageTest.SendsOnAFullDiskAfterAKillDuringAConfirmation`, and
   `tests/known_issues/test_files_undo_log_on_full_disk.py`.
 - **Cost:** While not even an empty file fits, the log's files can only be confirmed all together.
+- **Obsolete in 0.4.0:** There are no undo logs or markers ([transfer-database.md](transfer-database.md)). `MigrationTest` covers those that 0.3.0 left.

@@ -7,3 +7,4 @@
 - **Fix:** The undo log, which has the versions, stays while its records do not fit (fix10-5).
   If a confirmation must delete the log, the name of a second empty file keeps each version, and another version gets a new id.
 - **Test:** `SenderStorageTest.OnlyTheDeliveredVersionReusesTheIdMarkerOfAnUndoLog`, and `tests/known_issues/test_files_undo_log_on_full_disk.py`.
+- **Obsolete in 0.4.0:** There are no undo logs or markers ([transfer-database.md](transfer-database.md)). `MigrationTest` covers those that 0.3.0 left.

@@ -6,3 +6,4 @@
 - **Fix:** Such a record is marked obsolete, and no longer keeps the log. So are those of a confirmation that is retried
   until it succeeds.
 - **Test:** `tests/known_issues/test_files_undo_log_on_full_disk.py`.
+- **Obsolete in 0.4.0:** There are no undo logs or markers ([transfer-database.md](transfer-database.md)). `MigrationTest` covers those that 0.3.0 left.

@@ -9,3 +9,4 @@
 - **Remains:** An edit during the repetition that keeps size and time. Repeating without limit would never give a result
   to a program that submits its outbox frequently.
 - **Test:** `SourceComparisonTest` in `tests/transfer/sender_storage_test.cc`, with an expected failure for what remains.
+- **Fixed in 0.4.0:** Later submissions also compare the inode and the status change time ([transfer-database.md](transfer-database.md)). That test passes.

@@ -16,3 +16,4 @@
   `ReservedSpaceStoresTheQueueOnAFullDisk`, `test_up_resumes_a_file_that_was_sent_from_a_full_disk`,
   `ReceiverStorageTest.PartialFileFollowsTheDirectoryThroughAPowerLossAtEveryOperation`.
 - **Cost:** 256 KiB in each state directory.
+- **Fixed in 0.4.0:** The guarantee is withdrawn: a submission that cannot be stored fails. A reserve replaces the markers ([transfer-database.md](transfer-database.md)).

@@ -9,3 +9,7 @@
 - **Remains:** While the receiver is offline, `cancel` stops such a file but exits with 1. The record of a small file that was
   delivered without an answer has the same fields, so "Cancelled" could be false
   (`tests/known_issues/test_files_cancel_after_upgrade.py`).
+- **A limit:** No migration can add what the record lacks. In the fixture, 70% of 3 MB is acknowledged and the rest fits the window, so the
+  receiver may have the file, and exit status 0 would claim more than is known. Exempting files that are several windows from their end was
+  rejected on paper: 0.2.0 kept sending when a save failed. `test_cancellation_while_the_receiver_is_offline_claims_only_what_is_stored`
+  replaces the expected failure.

@@ -66,7 +66,7 @@ class Endpoint {
   void confirm_transfers(std::span<const TransferId> ids);
   /// Blocks until all earlier submissions, cancellations and confirmations are durable, and each
   /// submission with an unusable source has raised its TransferFailedEvent. Fails with kIo if a
-  /// transfer could not be stored; it is still sent while this Endpoint is open.
+  /// change could not be stored. A new submission has then failed; any other change is retried.
   Result<void> sync_transfers();
   /// Returns the unfinished and the unconfirmed transfers.
   [[nodiscard]] std::vector<TransferStatus> list_transfers() const;

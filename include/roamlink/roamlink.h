@@ -245,7 +245,7 @@ roamlink_status roamlink_list_members(roamlink_endpoint* endpoint, uint64_t call
 roamlink_status roamlink_send_file(roamlink_endpoint* endpoint, const char* peer, const char* path,
                                    const char* name, uint64_t* transfer);
 /* Blocks until all earlier submissions, cancellations and confirmations are durable; no other
- * function waits for that or reports a failure. Fails with ROAMLINK_IO_ERROR, as on a full disk. */
+ * function waits for that. Fails with ROAMLINK_IO_ERROR if one could not be stored. */
 roamlink_status roamlink_sync_transfers(roamlink_endpoint* endpoint);
 roamlink_status roamlink_cancel_transfer(roamlink_endpoint* endpoint, uint64_t transfer);
 /* Records that the application has handled a completion, a received file or the end of a stream.

@@ -33,7 +33,7 @@ inline constexpr std::size_t kMaxActiveTransfersPerPeer = 32;
 inline constexpr std::uint64_t kDefaultMaxBytesPerSender = std::uint64_t{64} << 30;
 
 struct TransferSettings {
-  /// Holds one record per transfer and the spool files of streams. Created on first use.
+  /// Holds the transfer database, its space reserve and the spool files of streams.
   std::string record_directory = "transfers";
   /// Files are refused if this is empty. Created on first use.
   std::string receive_directory;
@@ -136,6 +136,7 @@ struct TransferStartedEvent {
 };
 
 /// The first `acknowledged_bytes` of an outgoing transfer are durable at the receiver.
+/// Repeats while either end hashes the file.
 struct TransferProgressEvent {
   TransferId transfer{};
   std::uint64_t acknowledged_bytes = 0;
@@ -143,8 +144,7 @@ struct TransferProgressEvent {
 };
 
 /// The peer of an outgoing transfer is unreachable or not receiving. The transfer is retried until
-/// it is delivered, cancelled or expired. It is stored, unless the sender's disk is full or
-/// failing.
+/// it is delivered, cancelled or expired. It is stored.
 struct TransferInterruptedEvent {
   TransferId transfer{};
 };
@@ -167,7 +167,7 @@ struct TransferCompletedEvent {
   std::string name;
 };
 
-/// Raised at both ends if they are connected.
+/// Raised at both ends if they are connected. A result repeats after a restart until it is taken.
 struct TransferFailedEvent {
   TransferId transfer{};
   TransferDirection direction{};
