@@ -107,3 +107,7 @@ acknowledged bytes at the next start.
 
 A sender that is switched off now keeps its transfer longer than the receiver would remember delivering
 it. The receiver therefore keeps each peer's last 32 deliveries without a time limit.
+
+## Since 0.4.0
+
+The record files, markers and undo logs above are replaced by [the transfer database](transfer-database.md).

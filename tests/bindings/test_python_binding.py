@@ -5,6 +5,7 @@ import os
 import random
 import select
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -218,7 +219,7 @@ def test_reopened_stream_has_no_stale_writable_event(alice):
         with roamlink.Endpoint(
             state_directory=alice.state_directory, discovers_links=False
         ) as endpoint:
-            endpoint.sync_transfers()
+            time.sleep(0.3)  # A stored stream resumes by itself, and raises an event.
             stream = endpoint.open_stream("bob", "log")
             endpoint.sync_transfers()
             while (offset := wait_for_event(endpoint, events.StreamWritable).offset_bytes) < size:

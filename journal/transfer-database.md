@@ -1,0 +1,71 @@
+# The transfer database
+
+## Problem
+
+Eight kinds of hand-written files, in 1,670 lines, stored the transfers. Most of them let a sender work on a disk that fails every
+write. Only completions were stored, so a failure could be lost (files9-2), or reported and then reversed (fix28-1). Batches
+relied on `syncfs`, which returns 0 on a plain FUSE mount without reaching its daemon. `OutgoingTransfer` had 23 booleans.
+
+## Store
+
+| Option | Result |
+|---|---|
+| SQLite's own VFS | Rejected on paper. The crash-point tests and the simulator would run other code. |
+| A VFS over `FileSystem`, with a rollback journal | Rejected on paper: three syncs for each commit. |
+| The same with a write-ahead log and an exclusive lock | Chosen: one sync, and no shared memory. |
+| An unsynced commit for values that only a kill must keep | Rejected on paper. After a failed `fsync`, Linux marks its frames clean, and the next power loss would cut the log there. |
+
+Closing does no I/O, so that a simulated kill needs no special case. A failed sync leaves a commit that a kill keeps and the next
+commit overwrites; `CommitError::may_be_committed` says so, and a confirmation then counts as made.
+
+The first version kept its files open for writing, which would have made `mount -o remount,ro` fail and a read-only disk
+unreadable. They are now open for writing only from a write to its sync.
+
+SQLite has no checksums, which the record files had, so each row has one. Ids are uniformly random, so a salvage can enter the
+table at 8,192 keys to get past damaged pages. Scanning raw pages would survive a damaged root, but revive deleted rows.
+
+## Full disks
+
+| Option | Result |
+|---|---|
+| Preallocate the database and its log | Rejected on paper. On Btrfs, an overwrite needs space too. |
+| One reserve file, truncated in steps | Rejected on paper. Btrfs frees an extent only as a whole. |
+| Eight files of random bytes, deleted one at a time | Chosen. New submissions may take four, so that they cannot block the stored transfers. |
+
+Wrong guess: that the first commit can create the database. On a full Btrfs with mixed block groups, its rename still failed after
+1 MiB was freed. An Endpoint now creates it together with the reserve; simulated phones still do so lazily.
+
+## Failure events
+
+Each failure is a row in the transaction of its record, and is deleted when the application takes it. A cancellation that awaits
+the receiver's answer stores the event that is true without one. That replaced `defer_all_failures`.
+
+Wrong guess: that it replaces `defer_failures` too. `send` has told its user that the file stays queued, so a refusal in
+another command's Endpoint must not end it; `test_file_that_no_command_follows_stays_queued` failed. `up` also took events while it
+stopped and no longer printed them, which lost 24 of 500; it now stops taking them.
+
+## Submissions during a comparison
+
+| Option | Result |
+|---|---|
+| Read the source again for each submission | An application that submits its outbox often never gets a result. |
+| Snapshot the source | Rejected on paper. Without reflinks it doubles the space, on a disk that may be full. |
+| Repeat once, then whenever the inode or the status change time differs | Chosen. No program can set that time. |
+
+The limit is a write to an already dirty page of a memory mapping, after the second read and before a third submission. Nothing but
+another read reveals it.
+
+## Speed
+
+1,500 files of 10 kB on loopback, with each sync replaced by a sleep of 5 ms:
+
+| Variant | Files per second |
+|---|---|
+| Release 0.3.0 | 267, 269 |
+| SQLite, 16 storage workers | 199, 201 |
+| SQLite, 64 workers | 335 |
+
+A commit waits for the running one, so it takes up to two syncs and occupies its worker for that time. The workers were the limit.
+
+The file starts a few milliseconds later, which moved `beside_cubic` to 0.0997 against a bound of 0.1. Over 600 seeds, both
+versions miss that bound 279 times, with means of 0.114 before and 0.112 after. The test now bounds the mean of 64 seeds.
