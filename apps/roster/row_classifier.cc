@@ -29,6 +29,12 @@ bool is_capitalized(std::string_view name) {
 
 bool is_numbered(std::string_view name) { return std::ranges::any_of(name, absl::ascii_isdigit); }
 
+/// Returns whether `name` is like "spare1" or "ann.lee", which is no word of a title.
+bool is_lowercase_identifier(std::string_view name) {
+  return !name.empty() && absl::ascii_islower(name.front()) &&
+         !std::ranges::all_of(name, absl::ascii_isalpha);
+}
+
 std::size_t count_filled_cells(const CsvRow& row) {
   return row.cells.size() - std::ranges::count(row.cells, "");
 }
@@ -47,7 +53,11 @@ RowClassifier::RowClassifier(std::string_view text, const RosterHeader& header)
 void RowClassifier::collect_layout(std::string_view text) {
   std::size_t previous_row_number = 0;
   read_csv_rows(text, header_.delimiter, [&](const CsvRow& row) {
-    if (row.number == 1) first_cell_ = row.cells.front();
+    // A first row with more cells would give a joined row more cells than the header.
+    if (row.number == 1 && row.cells.size() == 1) first_cell_ = row.cells.front();
+    if (row.number > header_.row.number) {
+      row_spacing_ = std::min(row_spacing_, row.number - previous_row_number);
+    }
     if (row.number < header_.row.number) {
       titles_.emplace(header_.row.number - row.number, row);
     } else if (is_list_row(row)) {
@@ -81,7 +91,8 @@ RowKind RowClassifier::classify_row(const CsvRow& row, std::size_t previous_row_
   if (!is_list_row(row)) return RowKind::kHeader;
   const bool has_regular_pattern = regular_patterns_.contains(get_pattern(get_name(row)));
   // A word has the pattern of any other word, but a title is rarely in lower case.
-  const bool is_lowercase_device = has_regular_pattern && !is_capitalized(get_name(row));
+  const bool is_lowercase_device = (has_regular_pattern && !is_capitalized(get_name(row))) ||
+                                   is_lowercase_identifier(get_name(row));
   const bool is_numbered_device = has_regular_pattern && is_numbered(get_name(row));
   switch (find_trait(row, previous_row_number)) {
     case Trait::kNone:
@@ -107,15 +118,16 @@ RowKind RowClassifier::classify_row(const CsvRow& row, std::size_t previous_row_
 RowClassifier::Trait RowClassifier::find_trait(const CsvRow& row,
                                                std::size_t previous_row_number) const {
   const std::string_view name = get_name(row);
-  const bool follows_empty_row = row.number > previous_row_number + 1;
-  if (const Trait trait = find_title_trait(row, follows_empty_row); trait != Trait::kNone)
+  const std::size_t spacing = row.number - previous_row_number;
+  if (const Trait trait = find_title_trait(row, spacing > 1); trait != Trait::kNone)
     return trait;
   if (!find_columns(row, name_label_).empty()) {
     return name_label_.ends_with("name") ? Trait::kHasNameLabel : Trait::kHasHeaderCell;
   }
   if (header_labels_.contains(normalize_label(name))) return Trait::kHasHeaderCell;
-  if (!first_cell_.empty() && name.ends_with(first_cell_)) return Trait::kEndsWithFirstCell;
-  if (!has_only_name(row)) return Trait::kNone;
+  if (may_be_joined_rows(row)) return Trait::kEndsWithFirstCell;
+  if (!has_only_name(row) || has_priority(row)) return Trait::kNone;
+  const bool follows_empty_row = spacing > row_spacing_;
   if (2 * name_only_row_count_ <= row_count_) {
     return follows_empty_row ? Trait::kHasTwoTitleTraits : Trait::kHasTitleTrait;
   }
@@ -145,11 +157,20 @@ bool RowClassifier::is_list_row(const CsvRow& row) const {
   return row.number > header_.row.number && row.cells != header_.row.cells;
 }
 
+// If the first cell is a title, the header of the second file must follow.
+bool RowClassifier::may_be_joined_rows(const CsvRow& row) const {
+  return !first_cell_.empty() && get_name(row).ends_with(first_cell_) &&
+         (header_.row.number == 1 ||
+          repeated_headers_.upper_bound(row.number) != repeated_headers_.end());
+}
+
+bool RowClassifier::has_priority(const CsvRow& row) const {
+  return header_.emergency_index && !get_cell(row, *header_.emergency_index).empty();
+}
+
 // The emergency priority does not count, because it is empty for most devices.
 bool RowClassifier::has_only_name(const CsvRow& row) const {
-  const bool has_priority =
-      header_.emergency_index && !get_cell(row, *header_.emergency_index).empty();
-  return count_filled_cells(row) == (has_priority ? 2 : 1);
+  return count_filled_cells(row) == (has_priority(row) ? 2 : 1);
 }
 
 std::string_view RowClassifier::get_name(const CsvRow& row) const {

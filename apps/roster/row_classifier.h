@@ -23,7 +23,7 @@ enum class RowKind : std::uint8_t {
 ///
 /// A row is *regular* if it has no trait of a header, a title or a footer. Any other row is
 /// ambiguous, unless its name has the *pattern* of a regular row's name, such as "a-9" for
-/// "north-12".
+/// "north-12", or a form that titles lack.
 class RowClassifier {
  public:
   /// `header` must outlive the classifier.
@@ -54,6 +54,8 @@ class RowClassifier {
   [[nodiscard]] Trait find_trait(const CsvRow& row, std::size_t previous_row_number) const;
   [[nodiscard]] Trait find_title_trait(const CsvRow& row, bool follows_empty_row) const;
   [[nodiscard]] bool is_list_row(const CsvRow& row) const;
+  [[nodiscard]] bool may_be_joined_rows(const CsvRow& row) const;
+  [[nodiscard]] bool has_priority(const CsvRow& row) const;
   [[nodiscard]] bool has_only_name(const CsvRow& row) const;
   [[nodiscard]] std::string_view get_name(const CsvRow& row) const;
 
@@ -65,6 +67,8 @@ class RowClassifier {
   /// The number of each repeated header, and that of the last non-empty row above it.
   std::map<std::size_t, std::size_t> repeated_headers_;
   std::size_t min_written_cell_count_ = kMaxCsvColumnCount;
+  /// The smallest difference between row numbers from the header on: 2 in a double-spaced file.
+  std::size_t row_spacing_ = SIZE_MAX;
   std::size_t row_count_ = 0;
   std::size_t name_only_row_count_ = 0;
   std::size_t capitalized_name_count_ = 0;

@@ -70,6 +70,24 @@ TEST(RosterTest, ReadsNumberedDevicesWithTraitsOfTitles) {
   }
 }
 
+TEST(RosterTest, ReadsRowsThatCanOnlyBeDevices) {
+  for (const char* text : {
+           "id,name\n1,david\n2,astrid\n3,bob\n",
+           "Team,Name\nnorth,RedTeam\nsouth,BlueTeam\nwest,Base\n",
+           "North\nName,Owner\nRadio-North,Jo\nRadio-2,Al\nRadio-3,Ed\n",
+           "Name,Emergency priority\nnorth-1,no\nnorth-2,\nDispatch,yes\n",
+           "Name,Owner,Emergency priority\nnorth-1,Jo,\nnorth-2,Al,\ndispatch,,yes\n",
+           "Name\r\r\nAlice\r\r\nBob\r\r\nCarol\r\r\n",
+           "Name,Crew\n\nalice,north\n\nbob,\n\ncarol,south\n",
+           "Name,Owner\nnorth-1,Jo\nnorth-2,Al\nspare1,\n",
+           "Name,Owner\nann.lee,Ann\nbob.ray,Bob\neva.de-vries,\n",
+       }) {
+    const auto enrollments = parse_roster(text, "name");
+    EXPECT_THAT(enrollments, IsOk()) << text;
+    EXPECT_THAT(enrollments.value_or(std::vector<Enrollment>()), testing::SizeIs(3)) << text;
+  }
+}
+
 TEST(RosterTest, RefusesRowThatMayStartListWithOtherColumnOrder) {
   for (const char* text : {
            "name,crew\na,North\nteam,name\nSouth,b\n",
@@ -194,6 +212,8 @@ TEST(RosterTest, RefusesRowsThatMayNotBeDevices) {
       {"Name,Crew\nalice,north\nCrew,Owner\n", "row 3: it looks like a header"},
       {"Name\nnorth-1\nnorth-2Name\nsouth-1", "row 3: its name ends with the file's first cell"},
       {"Phones\nName\nn1\nn2Phones\nName\ns1", "row 4: it may be a title"},
+      {"Phones\nOwner,Name\nJo,n1Phones\nOwner,Name\nAl,s1", "row 3: its name ends with"},
+      {"Name\n\nAlice\n\nBob\n\n\n\nConfidential\n", "row 9: it may be a title"},
       {"North\nName\na\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Name\na\n\nSouth\nName\nb\n", "row 4: it may be a title"},
       {"Owner,Name,Notes\nZoe,a,\nSmith, John,b,\n", "row 3: it has 4 cells"},
