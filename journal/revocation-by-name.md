@@ -38,7 +38,22 @@ that its maximum size stays. A repeated `fleet revoke` signs a new epoch, becaus
 
 One case remains. A phone can fetch its pool keys without registering, as `lookup` does. If a restored directory lacks it, nobody knows its serial, so the
 servers still answer its lookups; the released software stops when it has downloaded the map. A fix would put the certificate's time into every request and binding of a
-replacement phone, and into the derivation of its pool keys. That was not built.
+replacement phone, and into the derivation of its pool keys. That was not built. Deriving the keys from the time in the server's own map needs no new
+field, but a server that lags by one map could then not authenticate the replacement. Storing the certificate at the handshake would reach one
+server, and a quorum there would make relaying depend on a quorum.
+
+## What a second tester found
+
+All on the real programs, with a preloaded clock that was a year ahead, a year behind or before 1970.
+
+| Case | Result before | Change |
+|---|---|---|
+| `revoke Alice` for `alice` | The error advised `--unknown`, which exited with 0 and revoked nobody | Both refuse, and name the enrolled spelling |
+| `enroll --replace --no-publish`, the replacement registers, and the directory is restored | `pool sync` exited with 0, and the lost phone kept working | A certificate proves the revocation that preceded it, so `pool sync` signs that again |
+| An offline revocation with a clock that is ahead, and a later replacement from another copy | `pool sync` revoked the replacement and exited with 0 | It names the phone and exits with 1 |
+
+In the last case the replacement cannot survive: the signed map may have spread, and the set only grows. Refusing the merge would keep a lost
+phone valid. The report needs a clock that is right when `pool sync` runs. One directory ordered all its commands with each of the clocks.
 
 ## Conflicting maps
 
@@ -63,6 +78,8 @@ so a later rebuild has the higher epoch whatever the earlier pool did. The epoch
 - **A pool that grew from one server (registry-1).** The old server and the old phone have exactly the state of a pool that never grew, and hear
   nobody else. Requiring an operator's confirmation when `data/` is missing would make every new pool of one server refuse lookups of unknown names,
   and would not help when `data/` is restored too. The phone now reports what is known, that the only server has no record.
+  Marking each record as stale until its owner has written it since the server's start fails too: the owner can write to the old server, then
+  learn the new map and update elsewhere. It would also cost every pool of one server the records of offline phones at each restart.
 - **Equal serials (ops-7).** Two copies that cannot communicate cannot draw from 32 bits without a chance of overlap, and relayed packets have room for no
   more. The directory now reports a collision as soon as it has both certificates.
 - **A key whose tombstone was never stored (ops4-9).** Only the lost directory had it. The map has the name, so importing the same roster again no longer

@@ -158,6 +158,20 @@ Result<void> report_verification(const Verification& verification) {
                   fmt::join(verification.unconfirmed_names, ", ")));
 }
 
+Result<void> check_replacements_are_ordered(std::span<const Certificate> certificates,
+                                            const PoolMap& map) {
+  const std::set<std::string> names =
+      list_unordered_replacements(certificates, map.get_revocations(), read_unix_time_ms());
+  if (names.empty()) return {};
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      fmt::format(
+          "the revocation of {} has a time in the future, so it also revokes a replacement "
+          "from another copy of the fleet directory that may be later; set the operator's "
+          "clock, and run 'roamlink fleet enroll --replace' for each phone that is not lost",
+          fmt::join(names, ", ")));
+}
+
 }  // namespace
 
 Result<void> import_pool_certificates(const std::string& fleet_directory) {
@@ -168,9 +182,11 @@ Result<void> import_pool_certificates(const std::string& fleet_directory) {
       });
   if (!found) return tl::unexpected(found.error());
   Result<void> result = FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& fleet) {
-    return fleet.import_certificates(found->certificates).and_then([&] {
-      return fleet.complete_name_revocations();
-    });
+    const Result<void> order =
+        check_replacements_are_ordered(found->certificates, *fleet.get_authority().get_pool_map());
+    return fleet.import_certificates(found->certificates)
+        .and_then([&] { return fleet.complete_revocations(); })
+        .and_then([&] { return order; });
   });
   if (!result || found->unanswered_names.empty()) return result;
   return make_error(ErrorCode::kUnavailable,
@@ -233,7 +249,7 @@ Result<void> verify_revocations(const std::string& fleet_directory) {
     Result<void> result =
         FleetDirectory::open(fleet_directory).and_then([&](FleetDirectory&& directory) {
           return directory.import_certificates(certificates).and_then([&] {
-            return directory.complete_name_revocations();
+            return directory.complete_revocations();
           });
         });
     if (!result) return result;

@@ -10,8 +10,8 @@
 
 namespace roamlink {
 
-/// Records every certificate of the pool, and signs the serials of those whose name is revoked.
-/// Fails, after recording the others, if a server does not answer.
+/// Records every certificate of the pool, and signs the revocations that follow from them. Fails
+/// afterwards if a server does not answer, or a wrong clock may have revoked a later replacement.
 [[nodiscard]] Result<void> import_pool_certificates(const std::string& fleet_directory);
 
 /// Compares the unverified revocations with the certificates in the pool, and gives the pool the

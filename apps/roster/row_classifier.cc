@@ -119,8 +119,7 @@ RowClassifier::Trait RowClassifier::find_trait(const CsvRow& row,
                                                std::size_t previous_row_number) const {
   const std::string_view name = get_name(row);
   const std::size_t spacing = row.number - previous_row_number;
-  if (const Trait trait = find_title_trait(row, spacing > 1); trait != Trait::kNone)
-    return trait;
+  if (const Trait trait = find_title_trait(row, spacing > 1); trait != Trait::kNone) return trait;
   if (!find_columns(row, name_label_).empty()) {
     return name_label_.ends_with("name") ? Trait::kHasNameLabel : Trait::kHasHeaderCell;
   }

@@ -269,3 +269,11 @@ def test_addition_refuses_unpublished_server_after_restore_in_place(
     run_roamlink(*command, "b=127.0.0.2:7400")
     shutil.copytree(backup, fleet_directory, dirs_exist_ok=True)
     assert "earlier server" in run_roamlink(*command, "b=127.0.0.3:7400", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--unknown"]])
+def test_revocation_refuses_an_enrolled_name_in_another_letter_case(run_fleet, options):
+    run_fleet("enroll", "alice")
+    result = run_fleet("revoke", "--no-publish", *options, "Alice", expected_status=1)
+    assert "but 'alice' is" in result.stderr
+    assert "--unknown" not in result.stderr

@@ -9,6 +9,7 @@
 #include <array>
 #include <cstdio>
 #include <set>
+#include <tuple>
 
 #include "base/random.h"
 #include "platform/fleet/revocation_plan.h"
@@ -183,6 +184,16 @@ std::uint32_t select_first_serial(std::span<const Enrollment> enrollments,
                           (replaced_names.empty() ? kFirstSerialRange : replacement_range);
 }
 
+// The values refer to the names in `certificates`.
+absl::flat_hash_map<std::string, std::string_view> index_by_lowercase_name(
+    const IssuedCertificates& certificates) {
+  absl::flat_hash_map<std::string, std::string_view> names;
+  for (const auto& [name, certificate] : certificates.newest) {
+    names.emplace(absl::AsciiStrToLower(name), name);
+  }
+  return names;
+}
+
 tl::unexpected<Error> make_not_enrolled_error(std::string_view name) {
   return make_error(
       ErrorCode::kNotFound,
@@ -329,7 +340,8 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
 
 Result<void> FleetDirectory::import_certificates(std::span<const Certificate> certificates) {
   const auto get_rank = [&](const Certificate& certificate) {
-    return std::pair(!authority_.get_pool_map()->is_revoked(certificate), certificate.serial);
+    return std::tuple(!authority_.get_pool_map()->is_revoked(certificate),
+                      certificate.last_revocation_time_ms, certificate.serial);
   };
   bool has_change = false;
   for (Certificate certificate : certificates) {
@@ -400,8 +412,16 @@ Result<void> FleetDirectory::import_device_directories(std::span<const std::stri
 Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names,
                                             bool allows_unknown_names) {
   if (auto result = import_device_directories(names); !result) return result;
+  const auto enrolled_names = index_by_lowercase_name(certificates_);
   for (const std::string& name : names) {
     if (is_known_name(name)) continue;
+    if (const auto similar = enrolled_names.find(absl::AsciiStrToLower(name));
+        similar != enrolled_names.end()) {
+      return make_error(ErrorCode::kNotFound,
+                        fmt::format("device '{}' is not enrolled, but '{}' is, so nothing was "
+                                    "changed; give the name in that letter case",
+                                    name, similar->second));
+    }
     if (!allows_unknown_names) return make_not_enrolled_error(name);
     if (auto result = validate_device_name(name); !result) return result;
   }
@@ -409,17 +429,39 @@ Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names,
       [&] { return commit_map_change(*authority_.get_pool_map()); });
 }
 
-Result<void> FleetDirectory::complete_name_revocations() {
+Result<void> FleetDirectory::complete_revocations() {
   const std::shared_ptr<const PoolMap> map = authority_.get_pool_map();
-  std::vector<std::uint32_t> serials;
+  RevocationSet added;
+  std::set<std::string> names;
   certificates_.visit_certificates([&](const Certificate& certificate) {
-    if (!lacks_revoked_serial(map->get_revocations(), certificate)) return;
-    serials.push_back(certificate.serial);
-    const Certificate& newest = certificates_.newest.at(certificate.name);
-    unverified_revocations_.emplace(certificate.name, map->is_revoked(newest) ? 0 : newest.serial);
+    const RevocationSet preceding = get_preceding_revocations(certificate);
+    const auto is_signed = [&](std::uint32_t serial) { return map->is_revoked(serial); };
+    if (std::ranges::all_of(preceding.serials, is_signed) &&
+        map->get_revocations().includes({.names = preceding.names})) {
+      return;
+    }
+    std::ranges::copy(preceding.serials, std::back_inserter(added.serials));
+    std::ranges::copy(preceding.names, std::back_inserter(added.names));
+    names.insert(certificate.name);
   });
-  if (serials.empty()) return {};
-  return authority_.revoke_serials(serials).and_then([&] { return commit_map_change(*map); });
+  std::ranges::sort(added.serials);
+  std::ranges::sort(added.names);
+  RevocationSet revocations = map->get_revocations();
+  revocations.merge(added);
+  certificates_.visit_certificates([&](const Certificate& certificate) {
+    if (!lacks_revoked_serial(revocations, certificate)) return;
+    added.serials.push_back(certificate.serial);
+    names.insert(certificate.name);
+  });
+  if (names.empty()) return {};
+  return authority_.add_revocations(std::move(added)).and_then([&] {
+    for (const std::string& name : names) {
+      const Certificate& newest = certificates_.newest.at(name);
+      unverified_revocations_.emplace(
+          name, authority_.get_pool_map()->is_revoked(newest) ? 0 : newest.serial);
+    }
+    return commit_map_change(*map);
+  });
 }
 
 Result<void> FleetDirectory::check_serials_are_distinct(
@@ -519,10 +561,7 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
   }
   // A key identifies one certificate, so the key of a revoked device cannot return.
   std::map<PublicKey, std::string> key_owners = list_key_owners();
-  absl::flat_hash_map<std::string, std::string_view> lowercase_names;
-  for (const auto& [name, certificate] : certificates_.newest) {
-    lowercase_names.emplace(absl::AsciiStrToLower(name), name);
-  }
+  auto lowercase_names = index_by_lowercase_name(certificates_);
   std::set<std::string_view> names;
   for (const auto& [name, public_key, permissions] : enrollments) {
     if (auto result = validate_device_name(name); !result) return result;

@@ -58,12 +58,12 @@ class FleetDirectory {
   /// issued.
   [[nodiscard]] Result<void> import_certificates(std::span<const Certificate> certificates);
   /// Revokes every certificate of all of the devices, known or not, or none. Fails for a name that
-  /// the directory does not know, unless `allows_unknown_names`.
+  /// the directory does not know, unless `allows_unknown_names` and it knows no other letter case.
   [[nodiscard]] Result<void> revoke_devices(std::span<const std::string> names,
                                             bool allows_unknown_names = false);
-  /// Revokes the serial of each certificate that only its name revokes, and marks that name
-  /// unverified. The map is unchanged if there is none.
-  [[nodiscard]] Result<void> complete_name_revocations();
+  /// Signs the revocations that precede a known certificate, and the serial of each certificate
+  /// that only its name revokes. Marks their names unverified. The map is unchanged if it has all.
+  [[nodiscard]] Result<void> complete_revocations();
   /// Fails if a device has the serial of another, so that revoking that one revokes both. Unless
   /// `revoked_names` is empty, only the serials of those count.
   [[nodiscard]] Result<void> check_serials_are_distinct(

@@ -36,6 +36,29 @@ RevocationSet plan_revocations(std::span<const std::string> names, const IssuedC
   return plan;
 }
 
+RevocationSet get_preceding_revocations(const Certificate& certificate) {
+  RevocationSet revocations{.serials = certificate.replaced_serials};
+  std::ranges::sort(revocations.serials);
+  if (const std::uint64_t time_ms = certificate.last_revocation_time_ms; time_ms != 0) {
+    revocations.names.push_back({compute_device_id(certificate.name), time_ms});
+  }
+  return revocations;
+}
+
+std::set<std::string> list_unordered_replacements(std::span<const Certificate> certificates,
+                                                  const RevocationSet& revocations,
+                                                  std::uint64_t now_ms) {
+  std::set<std::string> names;
+  for (const Certificate& certificate : certificates) {
+    if (certificate.last_revocation_time_ms != 0 &&
+        lacks_revoked_serial(revocations, certificate) &&
+        revocations.get_revocation_time_ms(compute_device_id(certificate.name)) > now_ms) {
+      names.insert(certificate.name);
+    }
+  }
+  return names;
+}
+
 bool lacks_revoked_serial(const RevocationSet& revocations, const Certificate& certificate) {
   return !revocations.has_serial(certificate.serial) && revocations.has_name_of(certificate);
 }

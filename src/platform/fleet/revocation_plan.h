@@ -23,6 +23,16 @@ namespace roamlink {
                                              const IssuedCertificates& issued,
                                              const RevocationSet& current, std::uint64_t now_ms);
 
+/// Returns the revocations that were signed before `certificate` was issued. It proves them, even
+/// if their map was never published.
+[[nodiscard]] RevocationSet get_preceding_revocations(const Certificate& certificate);
+
+/// Returns the names of those replacements in `certificates` that `revocations` covers only by a
+/// time after `now_ms`. Such a time is from a wrong clock, so the replacement may be the later one.
+[[nodiscard]] std::set<std::string> list_unordered_replacements(
+    std::span<const Certificate> certificates, const RevocationSet& revocations,
+    std::uint64_t now_ms);
+
 /// Returns whether `revocations` has the name of `certificate` and lacks its serial.
 [[nodiscard]] bool lacks_revoked_serial(const RevocationSet& revocations,
                                         const Certificate& certificate);
