@@ -42,7 +42,8 @@ the receiver's answer stores the event that is true without one. That replaced `
 
 Wrong guess: that it replaces `defer_failures` too. `send` has told its user that the file stays queued, so a refusal in
 another command's Endpoint must not end it; `test_file_that_no_command_follows_stays_queued` failed. `up` also took events while it
-stopped and no longer printed them, which lost 24 of 500; it now stops taking them.
+stopped and no longer printed them, which lost 24 of 500; it now stops taking them. Under load, 19 of 36 runs still lost
+some, because its last pass for incoming calls took them too.
 
 ## Submissions during a comparison
 

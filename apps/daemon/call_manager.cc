@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "platform/driver/endpoint_driver.h"
 
 namespace roamlink {
 namespace {
@@ -61,7 +62,10 @@ void CallManager::disconnect_groups() {
   for (const auto& conversation : conversations_) {
     conversation->disconnect_groups();
   }
-  while (const std::optional<Event> event = context_.endpoint.poll_event()) {
+  // Endpoint::poll_event would take transfer failures, which must repeat at the next start.
+  BlockingEventQueue& events =
+      EndpointDriver::get_driver(context_.endpoint).get_core().get_events();
+  while (const std::optional<Event> event = events.pop_event({})) {
     const auto* incoming = std::get_if<IncomingCallEvent>(&*event);
     if (incoming != nullptr && incoming->is_group) {
       (void)context_.endpoint.get_group_call(incoming->call).disconnect();
