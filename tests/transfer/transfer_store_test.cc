@@ -1,6 +1,10 @@
 #include <fmt/format.h>
 
+#include <thread>
+
+#include "platform/transfer_storage/posix_file_system.h"
 #include "support/result_matchers.h"
+#include "support/temporary_directory.h"
 #include "transfer/stored_rows.h"
 
 namespace roamlink::test {
@@ -41,6 +45,27 @@ TEST(TransferStoreTest, LoadCreatesNoFile) {
   VirtualFileSystem disk;
   EXPECT_THAT(load_rows(disk).records, testing::IsEmpty());
   EXPECT_EQ(disk.get_operation_count(), 0);
+}
+
+TEST(TransferStoreTest, StoresTheChangesOfConcurrentThreads) {
+  constexpr std::uint64_t kThreadCount = 16;
+  constexpr std::uint64_t kRecordCount = 320;
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system;
+  TransferStore store(directory.get_path());
+  const auto commit_records = [&](std::uint64_t first_index) {
+    for (std::uint64_t index = first_index; index < kRecordCount; index += kThreadCount) {
+      EXPECT_THAT(store.commit_change(file_system, {.rows = {.records = {{make_record(index)}}}}),
+                  IsOk());
+      if (first_index == 0) store.save_uptime(file_system);
+    }
+  };
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::uint64_t index = 0; index < kThreadCount; ++index)
+    threads[index] = std::jthread(commit_records, index);
+  threads.clear();
+  EXPECT_EQ(TransferStore(directory.get_path()).load_rows(file_system)->records.size(),
+            kRecordCount);
 }
 
 TEST(TransferStoreTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
