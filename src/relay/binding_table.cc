@@ -102,17 +102,10 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   }
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
-  const bool repeats_cookie = is_renewal && proof.cookie_time == binding.cookie_time;
-  // A device that has not received a request's cookie may have received nothing since.
-  const bool misses_request = is_renewal && *proof.cookie_time + 1ms < binding.first_request_time;
-  const TimePoint reception_time = misses_request
-                                       ? std::min(binding.first_request_time, proof.arrival_time)
-                                       : proof.arrival_time;
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
              .proof_time = proof.arrival_time,
              .cookie_time = *proof.cookie_time,
-             .new_cookie_time = repeats_cookie ? binding.new_cookie_time : reception_time,
              .device = request.device,
              .serial = request.serial,
              .route_revision = *revision,

@@ -24,12 +24,6 @@ struct Binding {
   TimePoint proof_time = kDistantPast;
   /// When the relay issued the cookie of the last proof. Orders the proofs of different processes.
   TimePoint cookie_time = kDistantPast;
-  /// The `proof_time` of the first proof with that cookie. A repetition shows that the device can
-  /// send from the address, but not that it still receives there. If the cookie is older than
-  /// `first_request_time`, the proof counts from that time.
-  TimePoint new_cookie_time = kDistantPast;
-  /// When the first request for a recent proof since the last proof was sent.
-  TimePoint first_request_time = kNever;
   TimePoint proof_request_time = kDistantPast;
   DeviceId device{};
   std::uint32_t serial = 0;

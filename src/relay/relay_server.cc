@@ -12,6 +12,8 @@ namespace {
 
 // Longer than a usual round trip, so that one proof answers a burst of packets.
 constexpr Duration kProofRequestInterval = 100ms;
+// The device received the cookie at its address, so a new owner gets media for at most this long.
+constexpr Duration kRecentCookieAge = 300ms;
 constexpr Duration kSweepInterval = 5s;
 // With one proof in 25 s or less, each binding is reported within its lifetime.
 constexpr Duration kReportPeriod = BindingTable::kLifetime / 2;
@@ -26,7 +28,9 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
   if (!header || !header->has_media) return true;
   if (!binding.covers_route(header->connection_id)) return false;
   if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
-  return now - binding.new_cookie_time < kRecentProofAge;
+  // A proof with an older cookie shows that the device sends from the address, but not that it
+  // still receives there.
+  return now - binding.proof_time < kRecentProofAge && now - binding.cookie_time < kRecentCookieAge;
 }
 
 bool withdraws_certificate(const BindRequest& request) {
@@ -175,8 +179,6 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   if (needs_proof && !binding.has_moved &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;
-    if (request.needs_recent_proof)
-      binding.first_request_time = std::min(binding.first_request_time, now);
     send_proof_request(binding.get_address(), now, request.needs_recent_proof);
   }
   if (is_forwarded) {

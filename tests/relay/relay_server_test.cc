@@ -463,6 +463,16 @@ TEST_F(RelayServerTest, ProofWithoutTheCookieOfAnEarlierRequestIsNotRecent) {
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
 }
 
+TEST_F(RelayServerTest, FirstProofWithAnOldCookieIsNotRecent) {
+  bind_member(bob_);
+  needs_recent_proof_ = true;
+  now_ += 290ms;
+  exchange_datagram(bob_.address, create_bind_request(bob_));
+  EXPECT_EQ(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+  now_ += 10ms;
+  EXPECT_NE(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+}
+
 TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {
   bind_member(bob_);
   std::uint32_t next_id = 1;

@@ -39,9 +39,13 @@ struct RemoteCandidate {
   /// Shared by the candidates of `link`, whose relays forward to one of its addresses. Null unless
   /// `has_known_link`.
   UnansweredMedia* link_media = nullptr;
+  /// As `link_media`, but without the host addresses, and null for those. They keep answering when
+  /// the public address of their NAT goes to another host.
+  UnansweredMedia* public_media = nullptr;
 
   [[nodiscard]] TimePoint get_link_overdue_time() const {
-    return link_media == nullptr ? kNever : link_media->get_end_time();
+    return std::min(link_media == nullptr ? kNever : link_media->get_end_time(),
+                    public_media == nullptr ? kNever : public_media->get_end_time());
   }
 };
 
@@ -183,7 +187,9 @@ struct Path {
     Lease& lease = get_lease();
     lease.record_media(now, kind, slow_rtt.update_rtt(estimate, now));
     if (!is_relayed()) remote->address_media.record_media(now, lease.get_limit());
-    if (remote->link_media != nullptr) remote->link_media->record_media(now, lease.get_limit());
+    for (UnansweredMedia* media : {remote->link_media, remote->public_media}) {
+      if (media != nullptr) media->record_media(now, lease.get_limit());
+    }
   }
   /// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time, TimePoint now) {
@@ -191,7 +197,9 @@ struct Path {
     answered_send_time = std::max(answered_send_time, send_time);
     get_lease().record_answer(send_time, now);
     remote->address_media.record_answer(send_time);
-    if (remote->link_media != nullptr) remote->link_media->record_answer(send_time);
+    for (UnansweredMedia* media : {remote->link_media, remote->public_media}) {
+      if (media != nullptr) media->record_answer(send_time);
+    }
     if (detour) detour->record_answer(get_relay_route(), send_time);
     if (send_time >= overdue_send_time) overdue_time = overdue_send_time = kNever;
   }

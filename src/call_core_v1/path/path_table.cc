@@ -190,6 +190,8 @@ void PathTable::announce_candidate(const LinkCandidates& link, const RemoteCandi
 void PathTable::describe_remote_link(RemoteCandidate& candidate) {
   if (!candidate.has_known_link) return;
   candidate.link_media = &link_media_[candidate.link];
+  candidate.public_media =
+      candidate.kind == CandidateKind::kHost ? nullptr : &public_media_[candidate.link];
   const LinkCandidates* link = remote_set_.find_link(candidate.link);
   if (link == nullptr) return;
   if (candidate.is_link_silent && !link->is_silent) {

@@ -83,6 +83,7 @@ class PathTable {
   const LinkSupervisor& links_;
   CandidateSet remote_set_;
   std::map<LinkId, UnansweredMedia> link_media_;  ///< By the peer's link.
+  std::map<LinkId, UnansweredMedia> public_media_;
   std::vector<std::unique_ptr<RemoteCandidate>> candidates_;
   std::vector<std::unique_ptr<Path>> paths_;
   std::uint32_t next_path_id_ = 0;

@@ -1,17 +1,13 @@
 """Packets for bob's address go to another host, while his own still leave from it.
 
-Expected: ciphertext to that host stops within 300 ms, also if bob starts to talk within them.
+Ciphertext to that host stops within 300 ms, also if bob starts to talk within them.
 """
 
 import time
 from ipaddress import IPv4Interface, ip_network
 
-import pytest
-from history_support import start_application
-
 from lab import Nat
-
-pytestmark = pytest.mark.xfail(reason="paths-1")
+from tests.known_issues.history_support import start_application
 
 MEDIA_FLAGS = b"\xc0"
 MAX_DURATION_MS = 330

@@ -1,17 +1,13 @@
 """The public address of the Wi-Fi that a sender and its receiver share goes to another host.
 
-Expected: media packets to that host stop within 300 ms, although the local path still answers.
+Media packets to that host stop within 300 ms, although the local path still answers.
 """
 
 import time
 
-import pytest
-from calls_support import Agent, add_agent
-from files_support import MIB, write_random_file
-
 from lab import LinkProfile, Nat
-
-pytestmark = pytest.mark.xfail(reason="core5-9")
+from tests.known_issues.calls_support import Agent, add_agent
+from tests.known_issues.files_support import MIB, write_random_file
 
 MEDIA_FLAGS = b"\xc0"
 MAX_DURATION_S = 0.33
