@@ -12,6 +12,7 @@
 #include "roamlink/transfer_types.h"
 #include "roamlink/tuning.h"
 #include "transfer/partial_file_remover.h"
+#include "transfer/receive_directory.h"
 #include "transfer/record_batcher.h"
 #include "transfer/transfer_event_queue.h"
 #include "wire/transfer_messages.h"
@@ -65,6 +66,7 @@ struct TransferContext {
   RandomSource& random;
   std::shared_ptr<TransferStore> store = std::make_shared<TransferStore>(settings.record_directory);
   RecordBatcher batcher{storage, store};
+  std::shared_ptr<ReceiveDirectory> receive_directory = std::make_shared<ReceiveDirectory>(store);
   PartialFileRemover partial_file_remover{storage};
   SyncToken sync_token = std::make_shared<std::monostate>();
   /// While the database cannot be loaded, any transfer may be stored there.

@@ -1,8 +1,12 @@
 #include "platform/transfer_storage/posix_file_system.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,6 +46,17 @@ bool has_own_device(int directory, const std::string& path) {
          status.st_dev != parent_status.st_dev;
 }
 
+bool has_ext4_journal(const std::string& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) return false;
+  std::error_code ignored;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), ignored);
+  std::string task_id;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> task_id;
+  return !task_id.empty() && task_id != "<none>";
+}
+
 class PosixDirectory final : public Directory {
  public:
   PosixDirectory(FileDescriptor descriptor, std::string path, std::weak_ptr<void> token)
@@ -78,6 +93,12 @@ class PosixDirectory final : public Directory {
                            const std::string& target_name) override {
     return rename_entry(make_entry(name),
                         dynamic_cast<PosixDirectory&>(target).make_entry(target_name));
+  }
+
+  Result<void> link_file(const std::string& name, const std::string& link_name) override {
+    const int status =
+        linkat(descriptor_->get(), name.c_str(), descriptor_->get(), link_name.c_str(), 0);
+    return check_storage_status(status, "link a file in", path_);
   }
 
   Result<void> remove_file(const std::string& name) override {
@@ -179,7 +200,18 @@ std::uint64_t PosixFileSystem::get_mount_id(const std::string& directory) {
 }
 
 bool PosixFileSystem::has_atomic_rename(const std::string& directory) {
-  return is_on_local_journaling_file_system(directory);
+  struct statfs status {};
+  if (statfs(directory.c_str(), &status) != 0) return false;
+  switch (static_cast<std::uint32_t>(status.f_type)) {
+    case EXT4_SUPER_MAGIC:
+      return has_ext4_journal(directory);
+    case BTRFS_SUPER_MAGIC:
+    case F2FS_SUPER_MAGIC:
+    case XFS_SUPER_MAGIC:
+      return true;
+    default:  // FUSE, overlays and network file systems do not tell what stores their files.
+      return false;
+  }
 }
 
 std::optional<std::uint16_t> PosixFileSystem::get_mount_depth(const std::string& directory) {
