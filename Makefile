@@ -21,8 +21,8 @@ configure: packages/build
 
 test: packages/build+lab+package+test configure
 	$(BUILD_RELEASE)
-	ctest --preset release --parallel $(JOBS)
-	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
+	ctest --preset release --parallel $(JOBS); ctest_status=$$?; \
+	  $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS) && exit $$ctest_status
 
 compile-debug compile-asan compile-tsan: compile-%: packages/build+lab+test
 	cmake --preset $*

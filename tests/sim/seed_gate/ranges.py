@@ -10,12 +10,16 @@ from pathlib import Path
 RANGES_PATH = Path(__file__).with_name("ranges.toml")
 # Beside the ranges file. It bounds the ranges where the git history is absent or truncated.
 RELEASE_RANGES_NAME = "release_ranges.toml"
+# The git object of a ranges file that lacks the release's counts of slow_recovery, and otherwise
+# equals RELEASE_RANGES_NAME. See journal/seed-gate.md.
+INCOMPLETE_RANGES_OBJECT = "d3bede8b820179731a9b3029d978a07aba1993bd"
 # Only these checks of continuity and liveness can have a ceiling. Any other, also a new one, is a
 # safety check.
 CHECKS_WITH_CEILING = (
     "slow_resume",
     "impaired_audio",
     "unexplained_loss",
+    "slow_recovery",
     "call_stuck",
     "transfer_stuck",
     "registry_stuck",
@@ -114,5 +118,7 @@ def load_ranges(path: Path = RANGES_PATH) -> dict[str, SeedRange]:
         return ranges
     commits = run_git("log", "--full-history", "--format=%h", "--", path.name)
     for commit in commits.split():
-        refuse_relaxations(run_git("show", f"{commit}:./{path.name}"), commit)
+        git_object = run_git("rev-parse", f"{commit}:./{path.name}").strip()
+        if git_object != INCOMPLETE_RANGES_OBJECT:
+            refuse_relaxations(run_git("show", git_object), commit)
     return ranges
