@@ -37,7 +37,7 @@ A p99 is about the fifth worst of 490 streams, so at load 1.2 it is mostly noise
 | Load 2.5: on time, all / emergency | 0.734 / 0.976 | 0.721 / 0.974 | 0.723 / **0.949** |
 | Call setup p99 at 0.6; at 1.2 | 364; 389 | 401; **441** | 401; 437 |
 
-No column meets the target of 160 ms at load 1.2 on these seeds. On seeds 1001 to 1006, two relays had 100 ms and 0.988 there, and this design's variants 120 to 2,260 ms and 0.978 to 0.986, the difference being refusals.
+No column meets the target of 160 ms at load 1.2 on these seeds. On seeds 1001 to 1006, two relays had 100 ms and 0.988 there, and this design's variants with the same admission and margin 120 to 2,260 ms and 0.978 to 0.986, the difference being refusals.
 With reports every 160 ms instead of 40, the elastic case has 60 / 240, and a setup of 494.
 
 The model was changed as follows: the speaker requests and times reports per stream, and probes or copies when one is overdue; the relay sends no empty packets; the uplink's baseline restarts with each talkspurt; and a stream whose
