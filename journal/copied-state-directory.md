@@ -18,7 +18,11 @@ answer and decline its calls, reset its connections, withdraw its certificate at
 Such an Endpoint also ignores initiations from peers that it has not contacted, sends no stateless reset, withdraws only a
 certificate that a relay asked it for, and checks the record again when its update is superseded.
 
+A peer keeps one connection per device, so the handshake of `doctor PEER` or `cancel` ended the phone's calls with that peer. The copy now marks its
+initiation, and a peer ignores it while it has a call with another instance of the device on a confirmed path. Only the peer can tell a copy from a restart
+after a crash: there the path is no longer confirmed. Transfers are not protected, since they resume by themselves. A second connection per device was rejected, because every table of a peer is keyed by device.
+
 ## Limits
 
-The ids collide if the phone and the copy have more than 13 links together. A peer keeps one connection per device, so a handshake
-from the copy, as in `doctor PEER`, replaces the phone's.
+The ids collide if the phone and the copy have more than 13 links together. A peer without a call with the phone serves the copy
+until its command ends. One with a call looks unreachable to the copy.

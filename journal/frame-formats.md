@@ -12,11 +12,14 @@ With the built-in audio at one end and Opus RTP behind `--udp-bridge` at the oth
 |---|---|
 | Decline by the call's label | Rejected. Only the caller sends one, a bridge does not know the format of its datagrams, and bridges and unlabeled applications that send bare Opus work today. |
 | Convert in `--udp-bridge` | Rejected. Its frames pass unchanged, and an RTP header does not name its codec. A converting bridge needs an option of its own; it will send bare Opus, which the check accepts. |
-| A close reason on the wire | Not built. It would tell a library application the cause too, but only a callee can decline, and a group has no reason per speaker. |
+| A close reason on the wire | Added later, as `Call::reject_format` at either end, because an application saw only `declined` or a hang-up. It shares the list of declined numbers, so open calls send no further byte. A group has no reason per speaker and keeps `declined`. |
 | Check the frames where they are decoded | Chosen: `FrameFormatChecker`. A bridge runs it on its own datagrams, only to name the cause at its end. |
 
 In `FrameFormatTest`, no packet of 1 to 8 interleaved RTP streams is played, and the 200 streams of random bytes are each
 refused within 50 frames, after fewer than one played frame on average. Every frame of the encoder plays.
+
+From GStreamer 1.22 and ffmpeg, bare Opus of 5, 10, 20 and 60 ms played, and neither DTX nor digital silence was refused. RTP with Opus, Opus DTX,
+PCMU and PCMA, raw PCM and raw mu-law were refused with no audible sample, after at most 80 ms (DTX: 0.8 s). Raw mu-law silence was not refused, and played as silence.
 
 ## What failed
 

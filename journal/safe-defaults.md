@@ -26,5 +26,7 @@ repeated command makes no second copies.
 | Every tunnel is metered while a metered interface is up | Rejected. If only a VPN over Wi-Fi reaches the peer, all paths would be metered, and LTE would carry the file too. |
 | Read the routes | Chosen. A tunnel is metered if a metered interface has the best default route or a host route, which VPN clients add for their server. Without a default route in the main table, any metered interface with a gateway counts. |
 
-A VPN that a policy rule pins to LTE, while the main table prefers Wi-Fi, is not noticed; `--metered` can name it. A gateway
+The first version missed a VPN that a policy rule, a subnet route or a route without a next hop pins to LTE while the main table prefers Wi-Fi.
+All three count now. Rules by source address or interface do not: every multihomed host has them, so every tunnel would be metered, as in the
+rejected option. A client that binds its socket to LTE leaves no trace in the routes and is not noticed; `--metered` can name its tunnel. A gateway
 forwards no files over a tunnel while it has a cellular link, since its uplink of last resort is not worth that risk.

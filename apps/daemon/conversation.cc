@@ -57,6 +57,8 @@ std::string_view describe_close_reason(CloseReason reason) {
       return "the call with '{}' ended because a certificate was revoked; ask the fleet operator";
     case CloseReason::kUnsupportedVersion:
       return "peer '{}' has no wire version in common with this device: upgrade the older one";
+    case CloseReason::kUnsupportedFormat:
+      return "peer '{}' ended the call because it cannot use the format of this device's frames";
     case CloseReason::kDeclined:
       return "peer '{}' declined the call: check that it runs 'roamlink up' and that its "
              "--allow-caller includes this device, and read its warnings";
@@ -517,20 +519,18 @@ bool Conversation::check_frame_format(CallId call, const Frame& frame) {
   }
   if (member.is_outgoing && member.is_group) {
     (void)context_.endpoint.get_group_call(call).remove_member(frame.speaker);
-  } else if (member.is_outgoing) {
-    context_.endpoint.get_call(call).close();
   } else if (frame.speaker == member.peer) {
-    decline_call(call);
+    reject_format(call);
   } else {
     handle_media_warning(fmt::format(fmt::runtime(describe_peer_format(*format)), frame.speaker));
   }
   return false;
 }
 
-void Conversation::decline_call(CallId call) {
+void Conversation::reject_format(CallId call) {
   // Leaving a group waits for the disk.
   context_.tasks.start_task(
-      [handle = context_.endpoint.get_call(call)] { (void)handle.decline(); });
+      [handle = context_.endpoint.get_call(call)] { (void)handle.reject_format(); });
 }
 
 void Conversation::report_bridge_format(CallId call, Member& member) {
@@ -539,7 +539,7 @@ void Conversation::report_bridge_format(CallId call, Member& member) {
     handle_media_warning(fmt::format("the call from {} carries Opus, but {}", member.peer,
                                      describe_bridge_format(*format)));
     if (options_.is_receive_only) {
-      decline_call(call);
+      reject_format(call);
     }
   }
 }
@@ -718,7 +718,9 @@ void Conversation::report_closure(CallId call, const std::string& peer, CloseRea
   update_acceptance_timer();
   const auto checker = members_.at(call).formats.extract(peer);
   const auto peer_format = checker ? checker.mapped().get_foreign_format() : std::nullopt;
-  if (was_connected && reason != CloseReason::kDeclined && !peer_format && counts_as_answer(call)) {
+  const bool is_refused =
+      reason == CloseReason::kDeclined || reason == CloseReason::kUnsupportedFormat;
+  if (was_connected && !is_refused && !peer_format && counts_as_answer(call)) {
     is_answered_ = true;
     empty_group_deadline_.reset();
     commit_recording();
@@ -727,11 +729,11 @@ void Conversation::report_closure(CallId call, const std::string& peer, CloseRea
   if (peer_format) {
     message = "ended the call: " + describe_peer_format(*peer_format);
   } else if (const auto own_format = bridge_format_.get_foreign_format();
-             own_format && reason == CloseReason::kDeclined) {
+             own_format && is_refused) {
     message += "; " + describe_bridge_format(*own_format);
   }
   Json record = make_call_event("call_closed", call, message, peer);
-  record["reason"] = peer_format ? "unsupported_format" : to_string(reason);
+  record["reason"] = to_string(peer_format ? CloseReason::kUnsupportedFormat : reason);
   record["is_failure"] =
       peer_format || (reason != CloseReason::kLocalClose && reason != CloseReason::kPeerClose);
   record["is_last"] = is_last;

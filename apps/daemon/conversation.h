@@ -159,7 +159,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   /// Returns whether the built-in audio may decode `frame`. Once the speaker's format is foreign,
   /// warns and ends the call with that speaker.
   [[nodiscard]] bool check_frame_format(CallId call, const Frame& frame);
-  void decline_call(CallId call);
+  void reject_format(CallId call);
   /// Warns once per answered call that expects Opus if the bridge sends another format. A
   /// bridge that only receives also declines the call, because the caller cannot see its format.
   void report_bridge_format(CallId call, Member& member);

@@ -182,11 +182,13 @@ Json diagnose_peer(const std::string& name, const Json& record, const Json& peer
           fmt::format("The last handshake failed: {}. If that is done, run 'roamlink up' on {}.",
                       error, name));
     }
-    return add_problem(finding, "fault",
-                       record.value("is_unknown", false)
-                           ? "The name is unknown to the pool. Check its spelling and that it is "
-                             "not revoked, and run 'roamlink up' on that device."
-                           : "Run 'roamlink up' and then 'roamlink doctor' on that device.");
+    return add_problem(
+        finding, "fault",
+        record.value("is_unknown", false)
+            ? "The name is unknown to the pool. Check its spelling and that it is "
+              "not revoked, and run 'roamlink up' on that device."
+            : "Run 'roamlink up' and then 'roamlink doctor' on that device. It also ignores a copy "
+              "of a state directory during a call with the original.");
   }
   const Json& best_path = *std::min_element(
       paths.begin(), paths.end(),

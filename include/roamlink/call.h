@@ -54,6 +54,9 @@ class Call {
   /// Ends an incoming call with the reason kDeclined at both ends. Does nothing if the call is
   /// closed, and fails with kInvalidArgument if this device opened it.
   Result<void> decline() const;
+  /// Ends a call of either direction with the reason kUnsupportedFormat at both ends, because this
+  /// application cannot use the peer's frames. For a group call, it is the same as `decline`.
+  Result<void> reject_format() const;
 
  protected:
   friend class Endpoint;

@@ -100,6 +100,7 @@ enum class CloseReason : std::uint8_t {
   kRevoked,
   kDeclined,            ///< The callee declined the call. Both ends report it.
   kUnsupportedVersion,  ///< The two devices have no wire version in common.
+  kUnsupportedFormat,   ///< One end cannot use the frames of the other. Both ends report it.
 };
 
 /// Returns the snake_case name of `reason`, such as "hold_expired".

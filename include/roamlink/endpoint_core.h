@@ -90,6 +90,8 @@ class EndpointCore {
   void close_call(CallId call, TimePoint now);
   /// See Call::decline.
   Result<void> decline_call(CallId call, TimePoint now);
+  /// See Call::reject_format.
+  Result<void> reject_call_format(CallId call, TimePoint now);
   [[nodiscard]] Result<CallStats> get_call_stats(CallId call) const;
 
   /// See GroupCall. The methods above also take the id of a group call.

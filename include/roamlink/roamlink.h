@@ -214,6 +214,8 @@ roamlink_status roamlink_get_call_stats(roamlink_endpoint* endpoint, uint64_t ca
 roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call);
 /* Ends an incoming call with the reason "declined" at both ends. Fails for an outgoing call. */
 roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call);
+/* Ends a call with the reason "unsupported_format" at both ends. Declines a group call. */
+roamlink_status roamlink_reject_call_format(roamlink_endpoint* endpoint, uint64_t call);
 
 /* Group calls. The functions of calls take them too. See roamlink/group_call.h. */
 

@@ -13,9 +13,9 @@ constexpr std::array kLinkKindNames{"wifi", "cellular", "mesh", "wired"};
 constexpr std::array kCandidateKindNames{"host", "reflexive", "relay"};
 constexpr std::array kPathRoleNames{"active", "standby", "other"};
 constexpr std::array kConnectionStateNames{"connecting", "connected", "held"};
-constexpr std::array kCloseReasonNames{"local_close",      "peer_close",   "unknown_peer",
-                                       "peer_unreachable", "hold_expired", "peer_restarted",
-                                       "revoked",          "declined",     "unsupported_version"};
+constexpr std::array kCloseReasonNames{
+    "local_close",    "peer_close", "unknown_peer", "peer_unreachable",    "hold_expired",
+    "peer_restarted", "revoked",    "declined",     "unsupported_version", "unsupported_format"};
 constexpr std::array kCallPriorityNames{"low", "normal", "high", "emergency"};
 constexpr std::array kMemberStateNames{"connecting", "connected", "held", "disconnected", "left"};
 

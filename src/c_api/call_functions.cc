@@ -182,3 +182,7 @@ roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call) 
 roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call) {
   return use_call(endpoint, call, [](const Call& self) { return self.decline(); });
 }
+
+roamlink_status roamlink_reject_call_format(roamlink_endpoint* endpoint, uint64_t call) {
+  return use_call(endpoint, call, [](const Call& self) { return self.reject_format(); });
+}

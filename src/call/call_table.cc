@@ -55,6 +55,13 @@ void schedule_peer_close(CallState& call, CloseReason reason, TimePoint now) {
   call.close_reason = reason;
 }
 
+/// Returns why the peer has closed the call `number`, which `list` omits.
+CloseReason get_close_reason(const CallList& list, CallNumber number) {
+  if (std::ranges::count(list.declined_numbers, number) > 0) return CloseReason::kDeclined;
+  return std::ranges::count(list.unsupported_numbers, number) > 0 ? CloseReason::kUnsupportedFormat
+                                                                  : CloseReason::kPeerClose;
+}
+
 }  // namespace
 
 CallTable::CallTable(std::uint32_t table_serial, const std::string& peer_name,
@@ -244,10 +251,10 @@ void CallTable::handle_group_fields(CallState& call, const GroupFields& fields) 
 void CallTable::close_call(CallId id, CloseReason reason, bool is_temporary) {
   const CallState* call = find_call(id);
   if (call == nullptr) return;
-  const bool is_declined = reason == CloseReason::kDeclined;
-  if (!call->is_outgoing && !call->is_closing() &&
-      (is_declined || reason == CloseReason::kLocalClose)) {
-    closures_.push_back({call->entry.token, is_declined, is_temporary, call->entry.number});
+  const bool is_closed_by_callee = !call->is_outgoing && (reason == CloseReason::kDeclined ||
+                                                          reason == CloseReason::kLocalClose);
+  if (!call->is_closing() && (is_closed_by_callee || reason == CloseReason::kUnsupportedFormat)) {
+    closures_.push_back({call->entry.token, reason, is_temporary, call->entry.number});
   }
   std::erase_if(calls_, [id](const auto& each) { return each->id == id; });
   events_.emplace_back(CallClosedEvent{id, reason});
@@ -305,7 +312,7 @@ void CallTable::handle_offer(const CallEntry& entry) {
   const auto closure = std::ranges::find_if(
       closures_, [&](const Closure& each) { return !each.number && each.token == entry.token; });
   if (closure != closures_.end()) {
-    *closure = {entry.token, closure->is_declined, closure->is_temporary, entry.number};
+    *closure = {entry.token, closure->reason, closure->is_temporary, entry.number};
     return;
   }
   // The caller counted neither the calls that it has closed nor those that this end just opened.
@@ -338,9 +345,7 @@ void CallTable::handle_peer_list(const CallList& list, TimePoint now) {
       if (call.member && entry->group) handle_group_fields(call, *entry->group);
       merge_deadline(call, entry->revision, entry->options.deadline);
     } else if (to_underlying(call.entry.number) < limit) {
-      const CloseReason reason = std::ranges::count(list.declined_numbers, call.entry.number) > 0
-                                     ? CloseReason::kDeclined
-                                     : CloseReason::kPeerClose;
+      const CloseReason reason = get_close_reason(list, call.entry.number);
       if (std::ranges::count(list.redial_numbers, call.entry.number) > 0 && call.member &&
           call.is_outgoing) {
         events_.emplace_back(
@@ -368,7 +373,9 @@ std::optional<CallList> CallTable::poll_changed_list() {
   CallList list{++own_version_, own_number_limit_, peer_number_limit_};
   for (const Closure& closure : closures_) {
     if (!closure.number) continue;
-    if (closure.is_declined) list.declined_numbers.push_back(*closure.number);
+    if (closure.reason == CloseReason::kDeclined) list.declined_numbers.push_back(*closure.number);
+    if (closure.reason == CloseReason::kUnsupportedFormat)
+      list.unsupported_numbers.push_back(*closure.number);
     if (closure.is_temporary) list.redial_numbers.push_back(*closure.number);
   }
   for (const CallState& call : get_calls()) {

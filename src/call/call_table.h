@@ -133,10 +133,11 @@ class CallTable {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  /// An incoming call that this end has closed, and that the peer may still have.
+  /// A call that this end has closed as the callee or for its format, and that the peer may still
+  /// have.
   struct Closure {
     CallToken token{};
-    bool is_declined = false;
+    CloseReason reason = CloseReason::kLocalClose;
     bool is_temporary = false;
     std::optional<CallNumber> number;  ///< Absent after `restart_table`.
     TimePoint expiry_time = kNever;    ///< Set only without a `number`.

@@ -26,8 +26,6 @@ struct ConnectionContext {
   DropCounters& drops;
   CrewGateway& gateway;
   std::string& version_error;  ///< See `EndpointStatus::peer_version_error`.
-  /// Another process may run as this device. See `EndpointOptions::keeps_existing_record`.
-  bool may_be_copy = false;
 };
 
 /// Everything between this device and one peer: its sessions, and the handshake or the Channel

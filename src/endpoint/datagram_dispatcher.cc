@@ -62,13 +62,18 @@ void DatagramDispatcher::handle_initiation(const Source& source,
     while (responder_.find_handshake(id) != nullptr) id = context_.table.generate_id();
     return id;
   };
-  // When both ends initiate and both get a response, the keys of the lower DeviceId are kept.
-  const auto has_precedence = [this](DeviceId peer) {
+  const auto has_precedence = [this](DeviceId peer, const HandshakePayload& payload) {
     const Connection* connection = context_.table.find_by_peer(peer);
     // The relays give the initiation to the device's real process too, which should answer it.
-    if (context_.may_be_copy && connection == nullptr) return true;
-    return context_.paths.own_id < peer && connection != nullptr &&
-           connection->awaits_confirmation();
+    if (connection == nullptr) return context_.keys.may_be_copy();
+    // A copy must not end the calls of the peer's real process while that still answers.
+    const Channel* channel = connection->get_channel();
+    if (payload.may_be_copy && payload.instance != connection->get_peer_instance() &&
+        connection->has_calls() && channel != nullptr && channel->has_confirmed_path()) {
+      return true;
+    }
+    // When both ends initiate and both get a response, the keys of the lower DeviceId are kept.
+    return context_.paths.own_id < peer && connection->awaits_confirmation();
   };
   responder_.handle_initiation(source.route, initiation, {allocate_id, has_precedence}, now);
 }
@@ -164,7 +169,8 @@ Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now
 void DatagramDispatcher::send_reset(const Source& source, ConnectionId id, TimePoint now) {
   // A peer that has not yet received the revocation would report a reset as a restart.
   if (context_.paths.directory.is_revoked() || context_.table.is_revoked_id(id)) return;
-  if (context_.may_be_copy) return;  // The connection may be one of the device's real process.
+  if (context_.keys.may_be_copy())
+    return;  // The connection may be one of the device's real process.
   if (context_.paths.input_clock.is_request_expired()) return;
   if ((source.relay && !source.claimed_sender) || !reset_budget_.try_consume(1, now)) return;
   const Bytes reset = encode_peer_datagram(

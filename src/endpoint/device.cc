@@ -29,7 +29,8 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                TimePoint now)
     : tuning_(settings.tuning),
       defects_(settings.defects != nullptr ? *settings.defects : InjectedDefects{}),
-      keys_(identity, generate_random<InstanceId>(environment.random)),
+      keys_(identity, generate_random<InstanceId>(environment.random),
+            settings.keeps_existing_record),
       gateway_({*identity, settings.gateway, environment.sink, environment.random, drops_,
                 directory_, links_, *this},
                now),
@@ -44,7 +45,6 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
                  environment.random, now),
       groups_(context_, events_, environment.cache, settings) {
-  context_.may_be_copy = settings.keeps_existing_record;
   if (settings.keeps_existing_record) directory_.keep_existing_record();
   transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }

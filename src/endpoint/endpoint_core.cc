@@ -268,6 +268,16 @@ Result<void> EndpointCore::decline_call(CallId call, TimePoint now) {
   return {};
 }
 
+Result<void> EndpointCore::reject_call_format(CallId call, TimePoint now) {
+  if (implementation_->get_groups().find_group(call) != nullptr) return decline_call(call, now);
+  ConnectionTable& connections = implementation_->get_connections();
+  if (const Result<OpenCall> open = find_open_call(connections, call)) {
+    open->connection.get_calls().close_call(call, CloseReason::kUnsupportedFormat);
+    connections.request_advance(open->connection);
+  }
+  return {};
+}
+
 Result<CallStats> EndpointCore::get_call_stats(CallId call) const {
   if (const GroupSession* group = implementation_->get_groups().find_group(call))
     return group->get_stats();

@@ -44,9 +44,10 @@ void HandshakeInitiator::restart_attempts(TimePoint now) {
 void HandshakeInitiator::create_initiation(TimePoint now) {
   const DeviceIdentity& identity = keys_.get_identity();
   const CandidateSet& candidates = context_.links.get_candidate_set();
-  const Bytes payload = encode_handshake_payload(
-      {kSupportedVersions, local_id_, encode_certificate(identity.certificate),
-       keys_.compute_reset_token(local_id_), candidates, keys_.get_instance()});
+  const Bytes payload = encode_handshake_payload({kSupportedVersions, local_id_,
+                                                  encode_certificate(identity.certificate),
+                                                  keys_.compute_reset_token(local_id_), candidates,
+                                                  keys_.get_instance(), keys_.may_be_copy()});
   noise_ = NoiseInitiator::start_handshake(identity.get_key_pair(), certificate_->public_key,
                                            kPeerPrologue, payload, context_.random);
   if (!noise_) return;

@@ -96,7 +96,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
   const bool has_common_version = payload->versions.overlaps(kSupportedVersions);
   if (!has_common_version) {
     version_error_ = describe_version_mismatch("device", certificate->name, payload->versions);
-  } else if (services.has_precedence(peer)) {
+  } else if (services.has_precedence(peer, *payload)) {
     return nullptr;
   }
 

@@ -23,8 +23,8 @@ class HandshakeResponder {
  public:
   struct Services {
     absl::FunctionRef<ConnectionId()> allocate_connection_id;
-    /// Returns whether this device's own handshake with the peer takes precedence.
-    absl::FunctionRef<bool(DeviceId)> has_precedence;
+    /// Returns whether an existing handshake or connection with the peer takes precedence.
+    absl::FunctionRef<bool(DeviceId, const HandshakePayload&)> has_precedence;
   };
 
   HandshakeResponder(const CoreContext& context, const HandshakeKeys& keys, DropCounters& drops,

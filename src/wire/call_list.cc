@@ -1,5 +1,7 @@
 #include "wire/call_list.h"
 
+#include <array>
+
 #include "base/ids.h"
 #include "wire/byte_io.h"
 
@@ -15,8 +17,14 @@ constexpr unsigned kIsMemberCall = 1 << 0;
 constexpr unsigned kIsOffer = 1 << 1;
 constexpr unsigned kFlagBits = 2;
 constexpr unsigned kKindBits = 2;
+/// The index is the kind of a closure on the wire.
+constexpr std::array kClosureLists{&CallList::declined_numbers, &CallList::redial_numbers,
+                                   &CallList::unsupported_numbers};
+constexpr unsigned kClosureKindBits = 2;
+/// An incoming call can be in two lists, and an outgoing call in one.
+constexpr std::size_t kMaxClosureCount = 3 * kMaxCallsPerPeer;
 // Upper bounds of the encoded sizes.
-constexpr std::size_t kMaxHeaderSize = 16 + 5 * kMaxEntryCount;
+constexpr std::size_t kMaxHeaderSize = 16 + 5 * kMaxClosureCount;
 constexpr std::size_t kMaxEntrySize = 64 + kMaxCallLabelSize + kMaxGroupUpdateSize;
 
 std::uint32_t read_counter(ByteReader& reader) {
@@ -83,11 +91,13 @@ Bytes encode_call_list(const CallList& list) {
   writer.write_varint(list.version);
   writer.write_varint(list.own_number_limit);
   writer.write_varint(list.peer_number_limit);
-  writer.write_varint(list.declined_numbers.size() + list.redial_numbers.size());
-  for (const CallNumber number : list.declined_numbers)
-    writer.write_varint(std::uint64_t{to_underlying(number)} << 1);
-  for (const CallNumber number : list.redial_numbers)
-    writer.write_varint(std::uint64_t{to_underlying(number)} << 1 | 1);
+  std::size_t closure_count = 0;
+  for (const auto numbers : kClosureLists) closure_count += (list.*numbers).size();
+  writer.write_varint(closure_count);
+  for (std::size_t kind = 0; kind < kClosureLists.size(); ++kind) {
+    for (const CallNumber number : list.*kClosureLists.at(kind))
+      writer.write_varint(std::uint64_t{to_underlying(number)} << kClosureKindBits | kind);
+  }
   for (const CallEntry& call : list.calls) {
     writer.write_varint(to_underlying(call.number));
     writer.write_varint(std::uint64_t{call.revision} << kFlagBits |
@@ -105,12 +115,13 @@ std::optional<CallList> decode_call_list(ByteView encoded) {
   CallList list{.version = read_counter(reader),
                 .own_number_limit = read_counter(reader),
                 .peer_number_limit = read_counter(reader)};
-  const std::uint32_t declined_count = read_counter(reader);
-  if (declined_count > kMaxEntryCount) return std::nullopt;
-  for (std::size_t index = 0; index < declined_count; ++index) {
-    const std::uint32_t number_and_flag = read_counter(reader);
-    (number_and_flag % 2 == 0 ? list.declined_numbers : list.redial_numbers)
-        .push_back(CallNumber{number_and_flag >> 1});
+  const std::uint32_t closure_count = read_counter(reader);
+  if (closure_count > kMaxClosureCount) return std::nullopt;
+  for (std::size_t index = 0; index < closure_count; ++index) {
+    const std::uint32_t number_and_kind = read_counter(reader);
+    const std::size_t kind = number_and_kind % (1 << kClosureKindBits);
+    if (kind >= kClosureLists.size()) return std::nullopt;
+    (list.*kClosureLists.at(kind)).push_back(CallNumber{number_and_kind >> kClosureKindBits});
   }
   while (reader.get_remaining_size() > 0) {
     CallEntry call{.number = CallNumber{read_counter(reader)}};

@@ -43,6 +43,8 @@ struct CallList {
   std::vector<CallNumber> declined_numbers;
   /// Closed or declined invitations that the group's owner should repeat.
   std::vector<CallNumber> redial_numbers;
+  /// Closed calls of either end whose frames the sender cannot use.
+  std::vector<CallNumber> unsupported_numbers;
 };
 
 /// Returns whether the bitrates of `options` are both 0, or a range within the limits.

@@ -5,6 +5,9 @@
 #include "wire/extension_fields.h"
 
 namespace roamlink {
+
+/// The type of an empty extension field of the handshake payload.
+constexpr std::uint64_t kMayBeCopyField = 1;
 namespace {
 
 enum class PeerType : std::uint8_t { kInitiation = 0x40, kResponse, kReset, kAddressed, kMtuProbe };
@@ -84,6 +87,7 @@ Bytes encode_handshake_payload(const HandshakePayload& payload) {
     writer.write_bytes(payload.reset_token);
     writer.write(payload.instance);
     writer.write_sized_bytes(encode_candidate_set(payload.candidates));
+    if (payload.may_be_copy) write_extension_field(writer, kMayBeCopyField, {});
   });
 }
 
@@ -97,7 +101,9 @@ std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded) {
   payload.instance = reader.read<InstanceId>();
   std::optional<CandidateSet> candidates =
       decode_candidate_set(reader.read_sized_bytes(kMaxCandidateSetSize));
-  skip_extension_fields(reader);
+  read_extension_fields(reader, [&](std::uint64_t type, ByteView /*value*/) {
+    payload.may_be_copy |= type == kMayBeCopyField;
+  });
   if (!candidates || !reader.is_valid()) return std::nullopt;
   payload.candidates = std::move(*candidates);
   return payload;

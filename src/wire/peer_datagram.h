@@ -72,6 +72,7 @@ struct HandshakePayload {
   ResetToken reset_token{};
   CandidateSet candidates;
   InstanceId instance{};
+  bool may_be_copy = false;  ///< Another process may run as the initiator's device.
 };
 
 [[nodiscard]] Bytes encode_handshake_payload(const HandshakePayload& payload);

@@ -60,6 +60,7 @@ def test_audio_caller_refuses_rtp_bridge(alice, bob, bridge, tone, tmp_path):
     assert call.wait_for_event("call_closed")["reason"] == "unsupported_format"
     assert "'bob' sends RTP" in call.read_stderr()
     assert "sends RTP" in up.wait_for_event("warning")["message"]
+    assert up.wait_for_event("call_closed")["reason"] == "unsupported_format"
     assert output.read_bytes() == earlier_recording
 
 
@@ -68,7 +69,7 @@ def test_rtp_bridge_that_only_receives_declines_audio_caller(alice, bob, bridge,
     up.wait_for_event("registered")
     with send_rtp(bridge):
         call = alice.run_command("call", "bob", "--input", tone, expected_status=1)
-    assert call.wait_for_event("call_closed")["reason"] == "declined"
+    assert call.wait_for_event("call_closed")["reason"] == "unsupported_format"
     assert "sends RTP" in up.wait_for_event("call_closed")["message"]
 
 
@@ -109,10 +110,28 @@ def test_application_that_sends_no_opus_is_declined(alice, bob, tmp_path):
                     call.send_frame(generator.randbytes(320))
                 except roamlink.RoamlinkError:
                     pass
-            assert event.reason == "declined"
+            assert event.reason == "unsupported_format"
     """
     alice.start_application(sys.executable, "-c", program).wait_for_success()
     assert "not Opus" in up.wait_for_event("call_closed")["message"]
+
+
+def test_application_rejects_the_format_of_a_command(alice, bob, tone):
+    program = """if True:
+        import roamlink
+        with roamlink.Endpoint() as endpoint:
+            while not isinstance(event := endpoint.wait_event(30), roamlink.events.IncomingCall):
+                assert event is not None
+            endpoint.get_call(event.call).reject_format()
+            while not isinstance(event := endpoint.wait_event(30), roamlink.events.CallClosed):
+                assert event is not None
+            assert event.reason == "unsupported_format"
+    """
+    bob.start_up().terminate()
+    application = bob.start_application(sys.executable, "-c", program)
+    call = alice.run_command("call", "bob", "--input", tone, expected_status=1)
+    assert call.wait_for_event("call_closed")["reason"] == "unsupported_format"
+    application.wait_for_success()
 
 
 def test_bridge_that_sends_bare_opus_is_heard(alice, bob, bridge, tone, tmp_path):

@@ -159,6 +159,42 @@ TEST_F(CallLifecycleTest, AtMost1000InitiationsPerSecondCostAPublicKeyOperation)
   EXPECT_THAT(bob.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
+TEST_F(CallLifecycleTest, EitherEndRejectsAFormatWithThatReasonAfterLoss) {
+  for (const bool is_caller : {true, false}) {
+    alice.events.clear();
+    bob.events.clear();
+    const CallId call = network.connect(alice, bob);
+    const CallId incoming = bob.get_events<IncomingCallEvent>().at(0).call;
+    network.segments[0].is_up = false;
+    ASSERT_THAT(is_caller ? alice.core->reject_call_format(call, network.now)
+                          : bob.core->reject_call_format(incoming, network.now),
+                IsOk());
+    network.run_for(300ms);
+    network.segments[0].is_up = true;
+    network.run_for(2s);
+    for (const Phone* phone : {&alice, &bob}) {
+      EXPECT_THAT(phone->get_events<CallClosedEvent>(),
+                  ElementsAre(IsClosedBy(CloseReason::kUnsupportedFormat)));
+    }
+  }
+}
+
+TEST_F(CallLifecycleTest, CopyOfADeviceConnectsOnlyWhileThePeerHasNoLiveCallWithIt) {
+  const CallId call = network.connect(alice, bob);
+  Phone& copy = network.add_phone("copy");
+  copy.identity = alice.identity;
+  copy.settings.keeps_existing_record = true;
+  network.restart_phone(copy);
+  ASSERT_THAT(copy.core->open_call("bob", {}, network.now), IsOk());
+  network.talk(alice, call, 100);
+  EXPECT_THAT(bob.get_events<CallClosedEvent>(), testing::IsEmpty());
+  EXPECT_GE(bob.deliveries.size(), 99);
+
+  alice.set_connectivity(false);
+  network.run_for(3s);
+  EXPECT_THAT(copy.get_events<CallConnectedEvent>(), SizeIs(1));
+}
+
 TEST_F(CallLifecycleTest, DeclinedCallClosesWithThatReasonAfterLoss) {
   const CallId call = network.connect(alice, bob);
   EXPECT_THAT(alice.core->decline_call(call, network.now),

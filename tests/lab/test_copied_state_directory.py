@@ -27,6 +27,9 @@ def test_inspection_of_a_copy_leaves_a_relayed_call_and_new_calls_alone(lab, fle
     start_time = time.monotonic()
     for arguments in (["status"], ["lookup", "bob"], ["doctor"]):
         start_inspection(*arguments).wait_for_success()
+    # Bob keeps his connection with the real phone, and carol has none.
+    assert start_inspection("doctor", "bob").wait_for_exit(60) == 1
+    start_inspection("doctor", "carol").wait_for_success()
     watch = start_inspection("status", "--watch")
     time.sleep(1)
     # The copy is nearer to the relays, so it gets the handshake first.

@@ -6,6 +6,8 @@ import pytest
 from call_checks import assert_call_continues, print_gaps
 from network_checks import add_remote_peer, assert_call_and_files_continue, get_link_names
 
+from lab import wait_until
+
 BRIDGE_COUNT = 20
 
 
@@ -113,6 +115,60 @@ def test_tunnel_over_metered_link_carries_no_file(lab, fleet, tmp_path):
     alice.start_transfer(bob, path).wait_for_success(120)
     assert "office" in get_link_names(alice)
     assert alice.lte.get_counters().sent_bytes < 200_000
+
+
+@pytest.mark.parametrize(
+    ("command", "is_metered"),
+    [
+        ("ip rule add fwmark 7 table 7", True),
+        ("ip rule add to {server} table 7", True),
+        ("ip route add {server}/31 via {gateway} dev lte0", True),
+        ("ip route add {server} dev lte0", True),
+        ("ip rule add from {source} table 7", False),
+    ],
+)
+def test_tunnel_is_metered_once_routing_can_pin_it_to_lte(lab, fleet, command, is_metered):
+    alice = add_unstarted_phone(fleet)
+    add_tunnel(lab, alice.lte, metric=500)
+    gateway = alice.lte.network.gateways[0]
+    alice.run_script(f"""
+        ip route add default via {alice.wifi.network.gateways[0]} dev wlan0 metric 1
+        ip route add default via {gateway} dev lte0 table 7
+    """)
+    alice.start("--metered", "lte*")
+
+    def is_tunnel_metered():
+        links = alice.run_command("status")["links"]
+        return any(link["name"] == "office" and link["metered"] for link in links)
+
+    assert not is_tunnel_metered()
+    alice.run_script(command.format(server="192.0.2.8", gateway=gateway, source=alice.lte.ipv4))
+    if is_metered:
+        wait_until(is_tunnel_metered, "a metered tunnel")
+    else:
+        time.sleep(1)
+        assert not is_tunnel_metered()
+
+
+@pytest.mark.parametrize("allows_files", [False, True])
+def test_gateway_forwards_no_file_through_a_tunnel_over_lte(lab, fleet, tmp_path, allows_files):
+    mesh = lab.add_mesh()
+    carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh, start=False)
+    add_tunnel(lab, carol.lte, metric=50)
+    carol.start(*(["--gateway-cellular-files"] if allows_files else []))
+    alice = fleet.add_phone("alice", mesh=mesh)
+    bob = fleet.add_phone("bob", wifi=lab.add_wifi())
+    path = tmp_path / "map.bin"
+    path.write_bytes(bytes(600_000))
+    alice.start_call(bob).wait_for_audio()
+    assert "office" in get_link_names(carol)
+    transfer = alice.start_transfer(bob, path)
+    if allows_files:
+        transfer.wait_for_success()
+    else:
+        time.sleep(5)
+        assert transfer.is_running
+        assert carol.lte.get_counters().sent_bytes < 400_000
 
 
 def test_captive_portal_is_only_a_dead_link(fleet):

@@ -101,9 +101,9 @@ TEST_F(LinkSelectionTest, TunnelIsMeteredIfTheRoutesMayTakeItOverAMeteredInterfa
   wifi.default_route_metrics = {{AddressFamily::kIpv4, 600}};
   lte.default_route_metrics = {{AddressFamily::kIpv4, 700}};
   EXPECT_FALSE(is_tunnel_metered());
-  lte.has_host_route = true;
+  lte.has_overriding_route = true;
   EXPECT_TRUE(is_tunnel_metered()) << "a route to the VPN's server";
-  lte.has_host_route = wifi.is_up = false;
+  lte.has_overriding_route = wifi.is_up = false;
   EXPECT_TRUE(is_tunnel_metered());
   lte.is_up = false;
   EXPECT_FALSE(is_tunnel_metered());

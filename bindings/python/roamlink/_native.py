@@ -197,6 +197,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "get_call_stats": [c_uint64, POINTER(CallStats)],
     "close_call": [c_uint64],
     "decline_call": [c_uint64],
+    "reject_call_format": [c_uint64],
     "open_group_call": [POINTER(c_char_p), c_size_t, POINTER(CallOptions), POINTER(c_uint64)],
     "add_member": [c_uint64, c_char_p],
     "remove_member": [c_uint64, c_char_p],

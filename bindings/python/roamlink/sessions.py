@@ -112,6 +112,10 @@ class Call:
         """End an incoming call with the reason "declined" at both ends."""
         library.roamlink_decline_call(self._handle, self.id)
 
+    def reject_format(self) -> None:
+        """End the call with "unsupported_format" at both ends. Declines a group call."""
+        library.roamlink_reject_call_format(self._handle, self.id)
+
 
 class GroupCall(Call):
     """A call among up to 64 devices. The member list of its owner applies to all."""

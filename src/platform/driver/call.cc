@@ -61,4 +61,10 @@ Result<void> Call::decline() const {
   });
 }
 
+Result<void> Call::reject_format() const {
+  return close_durably(*driver_, id_, [&](EndpointCore& core, TimePoint now) {
+    return core.reject_call_format(id_, now);
+  });
+}
+
 }  // namespace roamlink

@@ -132,8 +132,8 @@ bool is_tunnel(const NetworkInterface& interface, const NetworkOptions& options)
 
 /// Returns whether the routes may send the outer packets of a tunnel through a metered interface.
 /// The kernel does not know the server of a VPN that runs in user space, so the candidates are the
-/// best default route of each family and every host route. Without a default route in the main
-/// table, every interface with a gateway is one.
+/// best default route of each family and every route that overrides it. Without a default route in
+/// the main table, every interface with a gateway is one.
 bool has_metered_carrier(std::span<const NetworkInterface> interfaces,
                          const NetworkOptions& options) {
   const auto is_carrier = [&](const NetworkInterface& interface) {
@@ -150,7 +150,7 @@ bool has_metered_carrier(std::span<const NetworkInterface> interfaces,
   const auto is_best = [&](const auto& route) { return route.second == best_metrics[route.first]; };
   return std::ranges::any_of(interfaces, [&](const NetworkInterface& interface) {
     return is_carrier(interface) && matches_any_pattern(interface.name, options.metered_links) &&
-           (best_metrics.empty() || interface.has_host_route ||
+           (best_metrics.empty() || interface.has_overriding_route ||
             std::ranges::any_of(interface.default_route_metrics, is_best));
   });
 }

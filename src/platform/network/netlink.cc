@@ -2,14 +2,15 @@
 
 #include <fmt/format.h>
 #include <libmnl/libmnl.h>
+#include <linux/fib_rules.h>
 #include <linux/if.h>
 #include <linux/rtnetlink.h>
 
 #include <algorithm>
-#include <climits>
 #include <fstream>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "platform/io/file_descriptor.h"
 #include "platform/io/native_address.h"
@@ -22,6 +23,12 @@ constexpr std::size_t kDumpBufferSize = 32768;
 
 using InterfaceMap = std::map<int, NetworkInterface>;
 using Attributes = std::map<std::uint16_t, const nlattr*>;
+
+struct NetworkDump {
+  InterfaceMap interfaces;
+  /// The family and id of each table to which a policy rule can send this host's own traffic.
+  std::set<std::pair<std::uint8_t, std::uint32_t>> policy_tables;
+};
 
 Result<NetlinkSocket> open_netlink_socket(unsigned groups) {
   NetlinkSocket socket(mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close);
@@ -108,15 +115,36 @@ void add_address(const nlmsghdr* message, InterfaceMap& interfaces) {
        header.ifa_family == AF_INET6 && (header.ifa_flags & IFA_F_TEMPORARY) != 0});
 }
 
-void add_route(const nlmsghdr* message, InterfaceMap& interfaces) {
+void add_rule(const nlmsghdr* message, NetworkDump& dump) {
+  const auto [header, attributes] = parse_message<fib_rule_hdr>(message);
+  const std::uint32_t table = get_number(attributes, FRA_TABLE);
+  // A multihomed host has a rule per source address or interface, for sockets that are bound to it.
+  const bool is_for_bound_sockets = header.src_len != 0 || attributes.contains(FRA_OIFNAME);
+  const bool is_for_forwarding =
+      attributes.contains(FRA_IIFNAME) && get_text(attributes, FRA_IIFNAME) != "lo";
+  if (header.action == FR_ACT_TO_TBL && table != RT_TABLE_MAIN && table != RT_TABLE_DEFAULT &&
+      !is_for_bound_sockets && !is_for_forwarding) {
+    dump.policy_tables.emplace(header.family, table);
+  }
+}
+
+/// Precondition: `dump` has all rules.
+void add_route(const nlmsghdr* message, NetworkDump& dump) {
+  InterfaceMap& interfaces = dump.interfaces;
   const auto [header, attributes] = parse_message<rtmsg>(message);
   const auto interface = interfaces.find(static_cast<int>(get_number(attributes, RTA_OIF)));
   const bool is_ip = header.rtm_family == AF_INET || header.rtm_family == AF_INET6;
   const std::optional<SocketAddress> next_hop = find_ip(attributes, RTA_GATEWAY);
-  if (!is_ip || header.rtm_type != RTN_UNICAST || interface == interfaces.end() ||
-      (!next_hop && header.rtm_dst_len != 0)) {
-    return;
-  }
+  if (!is_ip || header.rtm_type != RTN_UNICAST || interface == interfaces.end()) return;
+  const bool is_on_link = !next_hop && header.rtm_dst_len != 0;
+  // A modem needs no next hop, so there a route that a program added can lead anywhere.
+  const bool is_added = header.rtm_protocol == RTPROT_BOOT || header.rtm_protocol == RTPROT_STATIC;
+  const bool is_overriding =
+      header.rtm_table == RT_TABLE_MAIN
+          ? header.rtm_dst_len != 0
+          : dump.policy_tables.contains({header.rtm_family, get_number(attributes, RTA_TABLE)});
+  interface->second.has_overriding_route |= is_overriding && (!is_on_link || is_added);
+  if (is_on_link) return;
   const auto family = header.rtm_family == AF_INET ? AddressFamily::kIpv4 : AddressFamily::kIpv6;
   const SocketAddress gateway = next_hop.value_or(make_wildcard_address(family, 0));
   if (header.rtm_table == RT_TABLE_MAIN && header.rtm_dst_len == 0) {
@@ -125,22 +153,21 @@ void add_route(const nlmsghdr* message, InterfaceMap& interfaces) {
         interface->second.default_route_metrics.try_emplace(family, metric).first->second;
     lowest = std::min(lowest, metric);
   }
-  interface->second.has_host_route |=
-      header.rtm_table == RT_TABLE_MAIN && header.rtm_dst_len == CHAR_BIT * gateway.get_ip().size();
   std::vector<SocketAddress>& gateways = interface->second.gateways;
   if (std::ranges::find(gateways, gateway) == gateways.end()) gateways.push_back(gateway);
 }
 
 int handle_dump_message(const nlmsghdr* message, void* context) {
-  auto& interfaces = *static_cast<InterfaceMap*>(context);
-  if (message->nlmsg_type == RTM_NEWLINK) add_interface(message, interfaces);
-  if (message->nlmsg_type == RTM_NEWADDR) add_address(message, interfaces);
-  if (message->nlmsg_type == RTM_NEWROUTE) add_route(message, interfaces);
+  auto& dump = *static_cast<NetworkDump*>(context);
+  if (message->nlmsg_type == RTM_NEWLINK) add_interface(message, dump.interfaces);
+  if (message->nlmsg_type == RTM_NEWADDR) add_address(message, dump.interfaces);
+  if (message->nlmsg_type == RTM_NEWRULE) add_rule(message, dump);
+  if (message->nlmsg_type == RTM_NEWROUTE) add_route(message, dump);
   return MNL_CB_OK;
 }
 
 /// Returns false and sets errno on failure; EINTR means that the table changed during the dump.
-bool dump_table(mnl_socket* socket, std::uint16_t request_type, InterfaceMap& interfaces) {
+bool dump_table(mnl_socket* socket, std::uint16_t request_type, NetworkDump& dump) {
   Bytes buffer(kDumpBufferSize);
   nlmsghdr* const request = mnl_nlmsg_put_header(buffer.data());
   request->nlmsg_type = request_type;
@@ -151,7 +178,7 @@ bool dump_table(mnl_socket* socket, std::uint16_t request_type, InterfaceMap& in
   while (status > MNL_CB_STOP) {
     const ssize_t size = mnl_socket_recvfrom(socket, buffer.data(), buffer.size());
     if (size < 0) return false;
-    status = mnl_cb_run(buffer.data(), size, 0, 0, handle_dump_message, &interfaces);
+    status = mnl_cb_run(buffer.data(), size, 0, 0, handle_dump_message, &dump);
   }
   return status == MNL_CB_STOP;
 }
@@ -162,12 +189,14 @@ Result<std::vector<NetworkInterface>> read_network_interfaces() {
   while (true) {
     const Result<NetlinkSocket> socket = open_netlink_socket(0);
     if (!socket) return tl::unexpected(socket.error());
-    InterfaceMap interfaces;
-    if (dump_table(socket->get(), RTM_GETLINK, interfaces) &&
-        dump_table(socket->get(), RTM_GETADDR, interfaces) &&
-        dump_table(socket->get(), RTM_GETROUTE, interfaces)) {
+    NetworkDump dump;
+    // A kernel without policy routing refuses to list rules.
+    if (dump_table(socket->get(), RTM_GETLINK, dump) &&
+        dump_table(socket->get(), RTM_GETADDR, dump) &&
+        (dump_table(socket->get(), RTM_GETRULE, dump) || errno == EOPNOTSUPP) &&
+        dump_table(socket->get(), RTM_GETROUTE, dump)) {
       std::vector<NetworkInterface> result;
-      for (auto& [index, interface] : interfaces) result.push_back(std::move(interface));
+      for (auto& [index, interface] : dump.interfaces) result.push_back(std::move(interface));
       return result;
     }
     if (errno != EINTR) return make_system_error("cannot list the network interfaces");
@@ -176,7 +205,8 @@ Result<std::vector<NetworkInterface>> read_network_interfaces() {
 
 Result<NetworkChangeSubscription> NetworkChangeSubscription::open() {
   return open_netlink_socket(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
-                             RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE)
+                             RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE |
+                             1U << (RTNLGRP_IPV6_RULE - 1))
       .map([](NetlinkSocket socket) { return NetworkChangeSubscription(std::move(socket)); });
 }
 

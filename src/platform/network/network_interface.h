@@ -53,8 +53,9 @@ struct NetworkInterface {
   std::vector<SocketAddress> gateways;
   /// The lowest metric of its default routes in the main table.
   std::map<AddressFamily, std::uint32_t> default_route_metrics;
-  /// The main table sends one host through a gateway here, as a VPN client does for its server.
-  bool has_host_route = false;
+  /// Some traffic takes this interface whatever the best default route is, as a VPN client arranges
+  /// for its server: by a longer prefix in the main table, or by a policy rule.
+  bool has_overriding_route = false;
 };
 
 }  // namespace roamlink
