@@ -155,6 +155,11 @@ def test_gateway_forwards_no_file_through_a_tunnel_over_lte(lab, fleet, tmp_path
     mesh = lab.add_mesh()
     carol = fleet.add_phone("carol", lte=lab.add_lte(), mesh=mesh, start=False)
     add_tunnel(lab, carol.lte, metric=50)
+    # As with a VPN's kill switch, the tunnel is the only uplink that works.
+    carol.run_script("""nft 'add table inet vpn
+        add chain inet vpn output { type filter hook output priority 0; }
+        add rule inet vpn output oifname lte0 udp dport 4789 accept
+        add rule inet vpn output oifname lte0 meta l4proto { tcp, udp } drop'""")
     carol.start(*(["--gateway-cellular-files"] if allows_files else []))
     alice = fleet.add_phone("alice", mesh=mesh)
     bob = fleet.add_phone("bob", wifi=lab.add_wifi())
