@@ -116,9 +116,9 @@ def test_application_that_sends_no_opus_is_declined(alice, bob, tmp_path):
     assert "not Opus" in up.wait_for_event("call_closed")["message"]
 
 
-def test_application_rejects_the_format_of_a_command(alice, bob, tone):
+def test_application_rejects_the_format_of_a_command(alice, bob, tone, tmp_path):
     program = """if True:
-        import roamlink
+        import pathlib, roamlink, sys
         with roamlink.Endpoint() as endpoint:
             while not isinstance(event := endpoint.wait_event(30), roamlink.events.IncomingCall):
                 assert event is not None
@@ -126,11 +126,16 @@ def test_application_rejects_the_format_of_a_command(alice, bob, tone):
             while not isinstance(event := endpoint.wait_event(30), roamlink.events.CallClosed):
                 assert event is not None
             assert event.reason == "unsupported_format"
+            # A closed Endpoint is a hang-up, which can overtake the reason.
+            while not pathlib.Path(sys.argv[1]).exists():
+                endpoint.wait_event(0.02)
     """
+    exit_marker = tmp_path / "exit"
     bob.start_up().terminate()
-    application = bob.start_application(sys.executable, "-c", program)
+    application = bob.start_application(sys.executable, "-c", program, exit_marker)
     call = alice.run_command("call", "bob", "--input", tone, expected_status=1)
     assert call.wait_for_event("call_closed")["reason"] == "unsupported_format"
+    exit_marker.touch()
     application.wait_for_success()
 
 
