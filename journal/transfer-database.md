@@ -68,5 +68,15 @@ another read reveals it.
 
 A commit waits for the running one, so it takes up to two syncs and occupies its worker for that time. The workers were the limit.
 
+On a real ext4 disk without a journal, in alternating runs on four cores of a machine with a load average of about 40:
+
+| Workload | Release 0.3.0 | With SQLite |
+|---|---|---|
+| 5,000 files of 10 kB, files per second | 1,173, 1,185, 1,306, 1,498, 1,644, 1,837 | 1,111, 1,237, 1,389, 1,429, 1,855, 1,926 |
+| One file of 1 GB, Gbit/s | 1.31, 1.64, 2.01 | 1.78, 1.93, 2.25 |
+
+Both are within the noise. A first series of the small files gave 954 to 1,404 against 794 to 971. It deleted each run's files just before
+the next run with SQLite, and a profile showed ext4 skipping recently deleted inodes; the series above deletes nothing and swaps the order.
+
 The file starts a few milliseconds later, which moved `beside_cubic` to 0.0997 against a bound of 0.1. Over 600 seeds, both
 versions miss that bound 279 times, with means of 0.114 before and 0.112 after. The test now bounds the mean of 64 seeds.
