@@ -1,0 +1,164 @@
+#include "clock/device_clock.h"
+
+#include <functional>
+
+namespace roamlink {
+namespace {
+
+// The home servers, and one more during a change of membership.
+constexpr std::size_t kMaxServerCount = kMaxClockReadingCount - 2;
+// A server with at most this error bound is represented by the pool's time alone.
+constexpr Duration kMaxSynchronizedError = 2ms;
+// A reference has no drift of its own.
+constexpr DriftRange kReferenceDrift{-100, 100};
+// Drift is measured over an interval between these two. It may change by `kDriftChangePpm`
+// afterwards, as with the temperature.
+constexpr Duration kMinDriftInterval = 60s;
+constexpr Duration kMaxDriftInterval = 20min;
+constexpr std::int64_t kDriftChangePpm = 20;
+
+}  // namespace
+
+void DeviceClock::Server::update_drift(const IdleSample& sample) {
+  if (!drift_origin || sample.time - drift_origin->time > kMaxDriftInterval) drift_origin = sample;
+  const Duration interval = sample.time - drift_origin->time;
+  // Routes may differ in their asymmetry.
+  if (sample.route != drift_origin->route || interval < kMinDriftInterval) return;
+  const Duration change_per_ppm = interval / 1'000'000;
+  const std::int64_t drift_ppm = (sample.offset - drift_origin->offset) / change_per_ppm;
+  const std::int64_t error_ppm = kDelayJitter / change_per_ppm + kDriftChangePpm;
+  const auto limit_drift = [](std::int64_t ppm) {
+    return static_cast<std::int32_t>(
+        std::clamp<std::int64_t>(ppm, DriftRange{}.min_ppm, DriftRange{}.max_ppm));
+  };
+  filter.set_drift({limit_drift(drift_ppm - error_ppm), limit_drift(drift_ppm + error_ppm)});
+}
+
+std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint64_t route,
+                                                  TimePoint send_time, const ServerTime& time,
+                                                  TimePoint now) {
+  if (send_time < discontinuity_time_ || now < send_time) return std::nullopt;
+  Server& server = ensure_server(server_id);
+  const OffsetRange bounds{time.since_epoch - now.time_since_epoch(),
+                           time.since_epoch + kTimestampTick - send_time.time_since_epoch()};
+  const std::optional<OffsetEstimate> before = server.filter.get_estimate(now);
+  const OffsetFilter::Result result = server.filter.add_round_trip({route, bounds}, now);
+  const OffsetEstimate after = server.filter.get_estimate(now).value_or(OffsetEstimate{});
+  record_change(before, after);
+  server.max_error = time.max_error;
+  server.sample_time = now;
+  if (result.is_step) {
+    server.drift_origin.reset();
+    server.filter.set_drift({});
+  }
+  if (bounds.get_width() <= 2 * result.base_delay + kDelayJitter)
+    server.update_drift({route, now, bounds.get_midpoint()});
+  const auto get_queue = [&](Duration delay) {
+    return std::max(delay - result.base_delay, Duration{});
+  };
+  return LinkDelays{.sustained_rtt = 2 * result.sustained_delay,
+                    .max_uplink_queue = get_queue(bounds.upper - after.likely.lower),
+                    .min_downlink_queue = get_queue(after.likely.lower - bounds.lower),
+                    .max_downlink_queue = get_queue(after.likely.upper - bounds.lower)};
+}
+
+bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint now) {
+  const Duration offset = utc_time - now.time_since_epoch();
+  const OffsetRange bounds{offset - max_error, offset + max_error};
+  const std::optional<Offset> before = get_reference_offset(now);
+  if (const auto pool = get_pool_offset(now); pool && !pool->estimate.proven.overlaps(bounds)) {
+    reference_.reset();
+    ++reference_conflict_count_;
+    ++sample_count_;
+    revision_ += before ? 1 : 0;
+    return false;
+  }
+  reference_ = {ClockSource::kReference, {bounds, bounds}, now};
+  record_change(before ? std::optional(before->estimate) : std::nullopt, reference_->estimate);
+  return true;
+}
+
+void DeviceClock::record_change(const std::optional<OffsetEstimate>& before,
+                                const OffsetEstimate& after) {
+  ++sample_count_;
+  if (!before || !before->proven.overlaps(after.proven) ||
+      !(before->likely + OffsetRange{-kDelayJitter, kDelayJitter}).overlaps(after.likely)) {
+    ++revision_;
+  }
+}
+
+void DeviceClock::handle_discontinuity(TimePoint now) {
+  discontinuity_time_ = now;
+  ++sample_count_;
+  reference_.reset();
+  for (Server& server : servers_) {
+    server.filter.discard_bounds();
+    server.drift_origin.reset();
+  }
+}
+
+DeviceClock::Server& DeviceClock::ensure_server(ServerId id) {
+  const auto server = std::ranges::find(servers_, id, &Server::id);
+  if (server != servers_.end()) return *server;
+  if (servers_.size() == kMaxServerCount)
+    servers_.erase(std::ranges::min_element(servers_, {}, &Server::sample_time));
+  return servers_.emplace_back(Server{id});
+}
+
+std::optional<DeviceClock::Offset> DeviceClock::get_pool_offset(TimePoint now) const {
+  absl::InlinedVector<OffsetEstimate, kMaxServerCount> estimates;
+  absl::InlinedVector<TimePoint, kMaxServerCount> sample_times;
+  for (const Server& server : servers_) {
+    const std::optional<OffsetEstimate> estimate = server.filter.get_estimate(now);
+    if (!estimate || !server.max_error) continue;
+    estimates.push_back(*estimate + OffsetRange{-*server.max_error, *server.max_error});
+    sample_times.push_back(server.sample_time);
+  }
+  if (estimates.size() < 2) return std::nullopt;
+  std::ranges::sort(sample_times, std::greater{});
+  return Offset{ClockSource::kPool, combine_estimates(estimates), sample_times[1]};
+}
+
+std::optional<DeviceClock::Offset> DeviceClock::get_reference_offset(TimePoint now) const {
+  if (!reference_) return std::nullopt;
+  Offset offset = *reference_;
+  offset.estimate = offset.estimate + kReferenceDrift.get_change(now - offset.sample_time);
+  return offset;
+}
+
+std::optional<Duration> DeviceClock::get_reference_error(TimePoint now) const {
+  const std::optional<Offset> offset = get_reference_offset(now);
+  return offset ? std::optional(offset->estimate.proven.get_width() / 2) : std::nullopt;
+}
+
+DeviceClock::Offsets DeviceClock::get_offsets(TimePoint now) const {
+  Offsets offsets;
+  if (const std::optional<Offset> reference = get_reference_offset(now))
+    offsets.push_back(*reference);
+  const std::optional<Offset> pool = get_pool_offset(now);
+  if (pool) offsets.push_back(*pool);
+  for (const Server& server : servers_) {
+    const std::optional<OffsetEstimate> estimate = server.filter.get_estimate(now);
+    if (estimate && !(pool && server.max_error.value_or(Duration::max()) <= kMaxSynchronizedError))
+      offsets.push_back({make_clock_source(server.id), *estimate, server.sample_time});
+  }
+  return offsets;
+}
+
+ClockReport DeviceClock::make_report(TimePoint now) const {
+  using std::chrono::floor;
+  ClockReport report;
+  const Duration timestamp = floor<TimestampTicks>(now.time_since_epoch());
+  for (const auto& [source, estimate, sample_time] : get_offsets(now)) {
+    const Duration lower = floor<TimestampTicks>(estimate.likely.lower);
+    report.push_back({.source = source,
+                      .timestamp = static_cast<std::uint32_t>((timestamp + lower) / kTimestampTick),
+                      .likely_width = estimate.likely.upper - lower,
+                      .max_decrease = std::max(lower - estimate.proven.lower, Duration{}),
+                      .max_increase = estimate.proven.upper - estimate.likely.upper,
+                      .age = now - sample_time});
+  }
+  return report;
+}
+
+}  // namespace roamlink

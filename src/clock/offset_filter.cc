@@ -1,0 +1,146 @@
+#include "clock/offset_filter.h"
+
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+constexpr std::size_t kMaxRouteCount = 6;
+constexpr Duration kRttJitter = 2 * kDelayJitter;
+// Queues in both directions do not last this long.
+constexpr Duration kMinSlowdownDuration = 10s;
+// Two round trips with opposite queues of equal length look like a step, so an offset must recur.
+constexpr std::uint8_t kMinConfirmationCount = 2;
+
+}  // namespace
+
+Duration OffsetFilter::Route::get_base_delay() const {
+  return std::max(std::min(idle_delay, max_base_delay), sustained_delay);
+}
+
+OffsetRange OffsetFilter::Route::get_likely_range() const {
+  const Duration delay = std::min(get_base_delay(), bounds->get_width() / 2);
+  return {bounds->lower + delay, bounds->upper - delay};
+}
+
+bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
+  const Duration midpoint = trip_bounds.get_midpoint();
+  return !is_mixed && confirmation_count >= kMinConfirmationCount &&
+         std::chrono::abs(trip_bounds.get_width() - min_rtt) <= kRttJitter &&
+         !idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter});
+}
+
+void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds) {
+  const Duration rtt = trip_bounds.get_width();
+  if (rtt + kRttJitter < min_rtt) {
+    idle_delay = rtt / 2;
+    confirmation_count = 0;
+  }
+  min_rtt = std::min(min_rtt, rtt);
+  idle_delay = std::min(idle_delay, rtt / 2);
+  if (rtt > min_rtt + kRttJitter) return;
+  const Duration midpoint = trip_bounds.get_midpoint();
+  if (!idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) confirmation_count = 0;
+  if (confirmation_count < kMinConfirmationCount) ++confirmation_count;
+  idle_offset = {midpoint, midpoint};
+}
+
+void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
+                                                 const OffsetRange& likely, TimePoint now) {
+  const Duration min_delay =
+      std::min(likely.lower - trip_bounds.lower, trip_bounds.upper - likely.upper);
+  const Duration max_delay = std::min({likely.upper - trip_bounds.lower,
+                                       trip_bounds.upper - likely.lower, trip_bounds.get_width() / 2});
+  if (max_delay + kDelayJitter < sustained_delay) sustained_delay = std::max(min_delay, Duration{});
+  if (min_delay <= get_base_delay() + kDelayJitter) {
+    slowdown_time = kNever;
+    return;
+  }
+  slowdown_delay = slowdown_time == kNever ? min_delay : std::min(slowdown_delay, min_delay);
+  slowdown_time = std::min(slowdown_time, now);
+  if (now - slowdown_time < kMinSlowdownDuration) return;
+  sustained_delay = slowdown_delay;
+  slowdown_time = kNever;
+}
+
+OffsetFilter::Result OffsetFilter::add_round_trip(const RoundTrip& trip, TimePoint now) {
+  apply_drift(now);
+  Route& route = ensure_route(trip);
+  const bool is_step =
+      estimate_ && (!estimate_->proven.overlaps(trip.bounds) || route.shows_step(trip.bounds));
+  if (is_step) discard_bounds();
+  route.sample_time = now;
+  route.max_base_delay = trip.max_base_delay;
+  route.update_min_rtt(trip.bounds);
+  if (estimate_ && !trip.is_mixed)
+    route.update_sustained_delay(trip.bounds, estimate_->likely, now);
+  route.bounds = route.bounds.value_or(trip.bounds).narrow_to(trip.bounds);
+  estimate_ = {(estimate_ ? estimate_->proven : trip.bounds).narrow_to(trip.bounds)};
+  update_likely_range();
+  const Route& sorted_route = ensure_route(trip);
+  return {is_step, sorted_route.get_base_delay(), sorted_route.sustained_delay};
+}
+
+bool OffsetFilter::add_bounds(const OffsetRange& bounds, TimePoint now) {
+  const OffsetEstimate estimate = get_estimate(now).value_or(OffsetEstimate{bounds, bounds});
+  if (!estimate.proven.overlaps(bounds)) return false;
+  const OffsetRange proven = estimate.proven.narrow_to(bounds);
+  if (estimate_ && proven.get_width() == estimate.proven.get_width()) return true;
+  apply_drift(now);
+  estimate_ = {proven, proven.narrow_to(estimate.likely)};
+  return true;
+}
+
+void OffsetFilter::discard_bounds() {
+  estimate_.reset();
+  for (Route& route : routes_) {
+    route.bounds.reset();
+    route.confirmation_count = 0;
+  }
+}
+
+std::optional<OffsetEstimate> OffsetFilter::get_estimate(TimePoint now) const {
+  if (!estimate_) return std::nullopt;
+  return *estimate_ + drift_.get_change(now - update_time_);
+}
+
+void OffsetFilter::apply_drift(TimePoint now) {
+  const OffsetRange change = drift_.get_change(now - update_time_);
+  update_time_ = estimate_ ? std::max(update_time_, now) : now;
+  if (!estimate_) return;
+  estimate_ = *estimate_ + change;
+  for (Route& route : routes_) {
+    if (route.bounds) route.bounds = *route.bounds + change;
+    route.idle_offset = route.idle_offset + change;
+  }
+}
+
+OffsetFilter::Route& OffsetFilter::ensure_route(const RoundTrip& trip) {
+  const auto route = std::ranges::find_if(routes_, [&](const Route& each) {
+    return each.key == trip.route && each.is_mixed == trip.is_mixed;
+  });
+  if (route != routes_.end()) return *route;
+  if (routes_.size() == kMaxRouteCount)
+    routes_.erase(std::ranges::min_element(routes_, {}, &Route::sample_time));
+  return routes_.emplace_back(Route{.key = trip.route, .is_mixed = trip.is_mixed});
+}
+
+void OffsetFilter::update_likely_range() {
+  std::ranges::sort(routes_, {}, [](const Route& route) {
+    return std::tuple(route.is_mixed, route.min_rtt, route.key);
+  });
+  OffsetRange likely = estimate_->proven;
+  for (Route& route : routes_) {
+    if (!route.bounds) continue;
+    // A route that has had a queue in every round trip is faster in the other direction. That delay
+    // is kept, because the faster routes may be gone, and their ranges then widen.
+    const Duration max_delay =
+        std::min(likely.upper - route.bounds->lower, route.bounds->upper - likely.lower);
+    if (max_delay + kAsymmetryMargin < route.idle_delay)
+      route.idle_delay = std::max(max_delay, Duration{});
+    likely = likely.narrow_to(route.get_likely_range());
+  }
+  estimate_->likely = likely;
+}
+
+}  // namespace roamlink

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "clock/offset_range.h"
+
+namespace roamlink {
+
+/// What jitter adds to the delay of one direction.
+inline constexpr Duration kDelayJitter = 5ms;
+/// The error of an offset that was measured over a route whose directions differ by 30 ms.
+inline constexpr Duration kAsymmetryMargin = 15ms;
+
+/// Estimates the offset between two clocks from round trips over several routes.
+///
+/// Each round trip bounds the offset from both sides, and the bounds widen by drift. Taking a
+/// route's base delay off each side gives its likely range, which a queue widens but does not move.
+/// The route with the lowest RTT decides, and the others only narrow its range. A step is inferred
+/// from disjoint ranges, never from a change of delay.
+class OffsetFilter {
+ public:
+  struct RoundTrip {
+    std::uint64_t route = 0;  ///< Equal for round trips with the same base delay.
+    OffsetRange bounds;       ///< Its width is the RTT.
+    /// What other measurements allow as the base delay of one direction.
+    Duration max_base_delay = Duration::max();
+    /// The answer took another route than the request, so the directions may differ by any delay.
+    bool is_mixed = false;
+  };
+
+  struct Result {
+    bool is_step = false;  ///< The earlier bounds were discarded.
+    Duration base_delay{};
+    /// A delay that both directions have kept for seconds, as after a change of routing, or 0.
+    Duration sustained_delay{};
+  };
+
+  Result add_round_trip(const RoundTrip& trip, TimePoint now);
+  /// Adds bounds that say nothing about a base delay. Returns false, and changes nothing, if they
+  /// are disjoint from the proven range.
+  [[nodiscard]] bool add_bounds(const OffsetRange& bounds, TimePoint now);
+  /// Keeps the routes' base delays, which a step of either clock does not change.
+  void discard_bounds();
+  void set_drift(DriftRange drift) { drift_ = drift; }
+
+  /// Returns `std::nullopt` if there are no bounds.
+  [[nodiscard]] std::optional<OffsetEstimate> get_estimate(TimePoint now) const;
+
+ private:
+  struct Route {
+    std::uint64_t key = 0;
+    bool is_mixed = false;
+    std::uint8_t confirmation_count = 0;  ///< Of `idle_offset`.
+    std::optional<OffsetRange> bounds;
+    TimePoint sample_time;
+    Duration min_rtt = Duration::max();
+    /// Half of `min_rtt`, or less if a faster route shows that one direction had a queue.
+    Duration idle_delay{};
+    Duration max_base_delay{};
+    Duration sustained_delay{};
+    /// The midpoint of the last round trip that took about `min_rtt`, widened by drift.
+    OffsetRange idle_offset;
+    /// Since when both directions have exceeded the base delay, and their lowest delay since.
+    TimePoint slowdown_time = kNever;
+    Duration slowdown_delay{};
+
+    [[nodiscard]] Duration get_base_delay() const;
+    [[nodiscard]] OffsetRange get_likely_range() const;
+    /// Returns whether `trip_bounds` has this route's idle RTT, but not its offset.
+    [[nodiscard]] bool shows_step(const OffsetRange& trip_bounds) const;
+    void update_min_rtt(const OffsetRange& trip_bounds);
+    /// `likely` is the filter's range before the round trip.
+    void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,
+                                TimePoint now);
+  };
+
+  void apply_drift(TimePoint now);
+  Route& ensure_route(const RoundTrip& trip);
+  /// Precondition: `estimate_` has a value.
+  void update_likely_range();
+
+  std::vector<Route> routes_;
+  std::optional<OffsetEstimate> estimate_;
+  TimePoint update_time_{};  ///< The time for which all stored ranges hold.
+  DriftRange drift_;
+};
+
+}  // namespace roamlink

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "clock/device_clock.h"
+#include "clock/offset_filter.h"
+
+namespace roamlink {
+
+/// A reading of the peer's clock, relative to an arbitrary origin.
+struct PeerTime {
+  Duration since_origin{};
+
+  friend auto operator<=>(const PeerTime&, const PeerTime&) = default;
+  friend PeerTime operator-(PeerTime time, Duration duration) {
+    return {time.since_origin - duration};
+  }
+};
+
+/// What a connection knows about the route of a round trip.
+struct RouteBaseline {
+  std::uint64_t route = 0;  ///< Identifies the path of the outbound packet.
+  /// The most that this path takes in one direction without queues.
+  Duration max_base_delay = Duration::max();
+  /// What a queue or a detour may have added to the answer.
+  Duration max_inbound_excess{};
+  bool is_mixed = false;  ///< See `OffsetFilter::RoundTrip::is_mixed`.
+};
+
+/// Converts the timestamps of one peer to the local clock, and bounds the error.
+///
+/// The offset is known from time references at both ends, from clocks that both devices have
+/// measured, and from the connection's own packets, in that order of precedence. Whatever
+/// contradicts those packets is ignored. Performs no I/O and reads no clock.
+class PeerClock {
+ public:
+  /// `device` must outlive the clock. `handshake_time` is when this device first sent its handshake
+  /// message. The peer sent all its packets after that, which gives the first lower bound.
+  PeerClock(DeviceClock& device, TimePoint handshake_time)
+      : device_(device), handshake_time_(handshake_time) {}
+
+  /// Returns the timestamp of a packet that is sent at `now`.
+  [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
+
+  /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
+  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
+  /// Follows `record_inbound` for the packet that carried `report`.
+  void record_report(const ClockReport& report);
+  /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
+  /// its estimated delay. Follows `record_inbound` for the packet that reported this. Returns
+  /// `std::nullopt` if either clock may have stepped during the round trip.
+  std::optional<Duration> record_outbound(TimePoint send_time, PeerTime arrival_time,
+                                          const RouteBaseline& baseline = {});
+  /// These discard all bounds, because a clock has gained or lost an unknown time. The next inbound
+  /// packet must have a timestamp from after that.
+  void handle_peer_discontinuity();
+  void handle_local_discontinuity(TimePoint now);
+
+  [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
+    return TimePoint(time.since_origin + offset_);
+  }
+  /// Returns what a receiver subtracts from a deadline: the most by which `to_local_time` can be
+  /// too late, and the time to hand over a frame. Without queues, that is about 16 ms at most.
+  [[nodiscard]] Duration get_deadline_margin() const;
+  /// Returns the margin that a sender expects its peer to subtract. The peer enforces its own.
+  [[nodiscard]] Duration get_peer_margin() const;
+  /// Returns false from a discontinuity, or a packet that proves a step, until the next round trip.
+  /// The margin then exceeds every deadline.
+  [[nodiscard]] bool is_bounded() const { return is_bounded_; }
+  /// Returns whether the receiver should start a round trip, after the last inbound packet carried
+  /// a frame with `slack` until its expiry. `slack` is negative for a dropped frame.
+  [[nodiscard]] bool needs_round_trip(Duration slack) const;
+  /// Returns whether a request that is sent at `now` should ask for the peer's report.
+  [[nodiscard]] bool needs_report(TimePoint now) const;
+
+ private:
+  /// Discards the reports and samples of both devices that precede the last inbound packet.
+  void record_step();
+  /// Compares the offsets of both devices.
+  void update_common_offsets();
+  void update_offset();
+
+  DeviceClock& device_;
+  TimePoint handshake_time_;
+  OffsetFilter filter_;  ///< Of the local time minus the peer's, as are all offsets here.
+
+  /// Of the last inbound packet.
+  TimePoint arrival_time_ = kDistantPast;
+  PeerTime send_time_;
+
+  /// The peer's offsets, modulo the period of `ClockReading::timestamp`.
+  std::vector<DeviceClock::Offset> peer_offsets_;
+  TimePoint report_time_ = kDistantPast;
+  PeerTime report_send_time_{Duration::min()};
+  /// The differences between the offsets of both devices, as of `comparison_time_`.
+  std::optional<OffsetEstimate> reference_offset_;
+  std::optional<OffsetEstimate> server_offset_;
+  TimePoint comparison_time_;
+  std::uint32_t compared_sample_count_ = 0;
+
+  Duration offset_{};
+  Duration max_error_ = kAsymmetryMargin;  ///< By which `offset_` can be too high.
+  TimePoint round_trip_time_ = kDistantPast;
+  TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
+  TimePoint step_time_ = kDistantPast;           ///< When a step of either clock was last inferred.
+  /// Earlier readings of the peer's clock may precede a step.
+  PeerTime min_peer_time_{Duration::min()};
+  bool is_bounded_ = true;
+  bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
+  /// A packet was faster than all before it, which a step explains as well as a faster route.
+  bool is_unverified_ = true;
+};
+
+}  // namespace roamlink
