@@ -1,1 +1,1 @@
-roamlink_add_module(directory roamlink_crypto)
+roamlink_add_module(directory roamlink_clock roamlink_crypto)

@@ -17,8 +17,6 @@ std::optional<BindingState::Request> BindingState::handle_response(const BindRes
   const Request request = *found;
   record_rtt(now - request.send_time);
   is_proven_ = response.status != BindStatus::kChallenge;
-  base_rtt_.add_sample(now - request.send_time,
-                       is_proven_ ? std::optional(response.timestamp) : std::nullopt, now);
   if (is_proven_) needs_certificate_ = response.status == BindStatus::kProvenWithoutCertificate;
   const bool is_complete = response.status == BindStatus::kProven;
   // Otherwise the later requests get the same answer.
@@ -42,6 +40,7 @@ void BindingState::adopt_challenge(const BindResponse& challenge) {
 }
 
 void BindingState::record_rtt(Duration rtt) {
+  lowest_rtt_ = std::min(lowest_rtt_, rtt);
   // RFC 6298, section 2.
   rtt_variation_ =
       smoothed_rtt_ ? (3 * rtt_variation_ + std::chrono::abs(*smoothed_rtt_ - rtt)) / 4 : rtt / 4;

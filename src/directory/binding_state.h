@@ -2,11 +2,11 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "base/time_util.h"
-#include "directory/base_rtt_estimator.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -58,11 +58,11 @@ class BindingState {
 
   [[nodiscard]] const std::optional<Duration>& get_smoothed_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
-  [[nodiscard]] Duration get_min_rtt() const { return base_rtt_.get_rtt(); }
-  [[nodiscard]] const std::optional<DelayExcess>& get_delay_excess() const {
-    return base_rtt_.get_excess();
-  }
-  void handle_clock_discontinuity(TimePoint now) { base_rtt_.handle_clock_discontinuity(now); }
+  /// Returns the RTT without queues: the lowest sample, unless the route has become slower since.
+  /// Returns `Duration::max()` before the first sample.
+  [[nodiscard]] Duration get_min_rtt() const { return std::max(lowest_rtt_, sustained_rtt_); }
+  /// See `LinkDelays::sustained_rtt`.
+  void set_sustained_rtt(Duration rtt) { sustained_rtt_ = rtt; }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.
@@ -80,7 +80,8 @@ class BindingState {
   Request last_request_{kDistantPast};
   std::optional<Duration> smoothed_rtt_;
   Duration rtt_variation_{};
-  BaseRttEstimator base_rtt_;
+  Duration lowest_rtt_ = Duration::max();
+  Duration sustained_rtt_{};
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;
 };

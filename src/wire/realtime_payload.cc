@@ -1,9 +1,7 @@
 #include "wire/realtime_payload.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <initializer_list>
 #include <tuple>
 
 #include "base/ids.h"
@@ -32,13 +30,13 @@ enum Field : unsigned {
   kClosesConnection = 1 << 14,
   kDeadlineMargin = 1 << 15,
   kHasFullSequences = 1 << 16,
-  // Bit 17 has no content and is ignored.
+  kUplinkQueue = 1 << 17,
   kClockEpoch = 1 << 18,
-  kLinkExcess = 1 << 19,
+  kClockReport = 1 << 19,
+  kRequestsClockReport = 1 << 20,
 };
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
-constexpr unsigned kKnownFieldCount = 20;
-constexpr std::size_t kMaxSizedFieldSize = 10;
+constexpr unsigned kKnownFieldCount = 21;
 
 // A frame starts with a varint that holds these flags below the call number.
 enum FrameFlag : unsigned {
@@ -62,7 +60,9 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{},
                     kDeadlineMargin) |
          select_bit(payload.clock_epoch != 0, kClockEpoch) |
-         select_bit(payload.link_excess.has_value(), kLinkExcess) |
+         select_bit(payload.uplink_queue != Duration{}, kUplinkQueue) |
+         select_bit(!payload.clock_report.empty(), kClockReport) |
+         select_bit(payload.requests_clock_report, kRequestsClockReport) |
          select_bit(payload.has_full_sequences, kHasFullSequences) |
          select_bit(payload.challenge.has_value(), kChallenge) |
          select_bit(!payload.responses.empty(), kResponses) |
@@ -114,39 +114,6 @@ Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception
     report.on_time_count = report.frame_count - static_cast<std::uint32_t>(reader.read_varint());
   }
   return feedback;
-}
-
-void encode_sized_varints(std::initializer_list<std::uint64_t> values, ByteWriter& writer) {
-  std::array<std::uint8_t, kMaxSizedFieldSize> buffer{};
-  ByteWriter field(buffer);
-  for (const std::uint64_t value : values) field.write_varint(value);
-  writer.write_sized_bytes(field.get_written());
-}
-
-template <std::size_t kCount>
-std::array<std::uint64_t, kCount> decode_sized_varints(ByteReader& reader) {
-  ByteReader field(reader.read_sized_bytes(kMaxSizedFieldSize));
-  std::array<std::uint64_t, kCount> values{};
-  for (std::uint64_t& value : values) value = field.read_varint();
-  if (!field.is_complete()) reader.invalidate();
-  return values;
-}
-
-void encode_link_excess(const LinkExcess& excess, ByteWriter& writer) {
-  const auto to_count = [](Duration duration) {
-    return std::min<std::uint64_t>(duration / milliseconds(1), UINT16_MAX);
-  };
-  encode_sized_varints(
-      {to_count(excess.forward_delay), to_count(excess.reverse_delay), to_count(excess.age)},
-      writer);
-}
-
-LinkExcess decode_link_excess(ByteReader& reader) {
-  const auto to_duration = [](std::uint64_t count) {
-    return milliseconds(static_cast<std::uint16_t>(count));
-  };
-  const auto [forward_delay, reverse_delay, age] = decode_sized_varints<3>(reader);
-  return {to_duration(forward_delay), to_duration(reverse_delay), to_duration(age)};
 }
 
 void decode_responses(ByteReader& reader, RealtimePayload& payload) {
@@ -204,8 +171,9 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (payload.feedback && payload.feedback->deadline_margin != Duration{}) size += 3;
   if (payload.has_full_sequences) size += 5 * payload.frames.size();
   if (payload.acknowledgement) size += 10;
-  size += 1 + kMaxSizedFieldSize;
-  if (!payload.responses.empty() || payload.link_excess) size += 1 + kMaxSizedFieldSize;
+  size += 10;
+  if (!payload.responses.empty() || payload.uplink_queue != Duration{}) size += 3;
+  if (!payload.clock_report.empty()) size += estimate_clock_report_size(payload.clock_report.size());
   size += payload.candidate_set.size() + payload.call_list.size() + 4;
   for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
   return size;
@@ -229,8 +197,10 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
   }
   if (!payload.candidate_set.empty()) writer.write_sized_bytes(payload.candidate_set);
   if (!payload.call_list.empty()) writer.write_sized_bytes(payload.call_list);
-  if (payload.clock_epoch != 0) encode_sized_varints({payload.clock_epoch}, writer);
-  if (payload.link_excess) encode_link_excess(*payload.link_excess, writer);
+  if (payload.uplink_queue != Duration{})
+    writer.write_varint(std::min<std::uint64_t>(payload.uplink_queue / milliseconds(1), UINT16_MAX));
+  if (payload.clock_epoch != 0) writer.write_varint(payload.clock_epoch);
+  if (!payload.clock_report.empty()) encode_clock_report(payload.clock_report, writer);
   for (const VoiceFrame& frame : payload.frames) {
     encode_frame(frame, payload.has_full_sequences, &frame == &payload.frames.back(), writer);
   }
@@ -253,6 +223,7 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->ends_talkspurt = has_field(kEndsTalkspurt);
   payload->closes_connection = has_field(kClosesConnection);
   payload->has_full_sequences = has_field(kHasFullSequences);
+  payload->requests_clock_report = has_field(kRequestsClockReport);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);
   if (has_field(kFeedback))
@@ -264,8 +235,10 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   }
   if (has_field(kCandidateSet)) payload->candidate_set = reader.read_sized_bytes(encoded.size());
   if (has_field(kCallList)) payload->call_list = reader.read_sized_bytes(encoded.size());
-  if (has_field(kClockEpoch)) payload->clock_epoch = decode_sized_varints<1>(reader).front();
-  if (has_field(kLinkExcess)) payload->link_excess = decode_link_excess(reader);
+  if (has_field(kUplinkQueue))
+    payload->uplink_queue = milliseconds(static_cast<std::uint16_t>(reader.read_varint()));
+  if (has_field(kClockEpoch)) payload->clock_epoch = reader.read_varint();
+  if (has_field(kClockReport)) payload->clock_report = decode_clock_report(reader);
   for (int count = std::popcount(mask >> kKnownFieldCount); count > 0; --count) {
     std::ignore = reader.read_sized_bytes(encoded.size());
   }

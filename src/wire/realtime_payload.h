@@ -10,6 +10,7 @@
 #include "roamlink/link.h"
 #include "wire/byte_io.h"
 #include "wire/call_list.h"
+#include "wire/clock_report.h"
 
 namespace roamlink {
 
@@ -17,11 +18,6 @@ namespace roamlink {
 inline constexpr std::size_t kMaxRealtimePayloadSize = 1024;
 /// The sender's link and the timestamp.
 inline constexpr std::size_t kRealtimePrefixSize = 3;
-/// The unit of timestamps and frame ages.
-using TimestampTicks = std::chrono::duration<std::int64_t, std::ratio<1, 4000>>;
-inline constexpr Duration kTimestampTick = TimestampTicks(1);
-/// Timestamps wrap after 262 s.
-inline constexpr unsigned kTimestampBits = 20;
 inline constexpr unsigned kFrameSequenceBits = 16;
 inline constexpr unsigned kFeedbackNumberBits = 16;
 /// The packets below `Feedback::largest_number` that `Feedback::missing_mask` describes.
@@ -88,15 +84,6 @@ struct StateAcknowledgement {
   friend bool operator==(const StateAcknowledgement&, const StateAcknowledgement&) = default;
 };
 
-/// By how much a link's latest round trips to its relays exceeded their base delay.
-struct LinkExcess {
-  Duration forward_delay{};  ///< At most, in the direction of the frames.
-  Duration reverse_delay{};  ///< At least, in the opposite direction.
-  Duration age{};            ///< Of the oldest of those round trips.
-
-  friend bool operator==(const LinkExcess&, const LinkExcess&) = default;
-};
-
 /// The plaintext of a packet in PacketSpace::kRealtime. Views point into the packet.
 struct RealtimePayload {
   LinkId sender_link{};
@@ -118,13 +105,16 @@ struct RealtimePayload {
   bool closes_connection = false;
   /// The receiver may have missed too many frames to expand a truncated sequence number.
   bool has_full_sequences = false;
+  /// Asks for `clock_report` in the next packet.
+  bool requests_clock_report = false;
 
   /// One more than the number of the first packet after the latest discontinuity of the sender's
   /// clock. 0 if there was none, or if the receiver has answered a packet that announced it.
   std::uint64_t clock_epoch = 0;
-  /// Only with `responses`: that of `sender_link`, for the sender's frames, in whole milliseconds
-  /// up to 65,535.
-  std::optional<LinkExcess> link_excess;
+  /// Only with `responses`: the most that the latest round trip from `sender_link` to a relay was
+  /// queued on its way out, in whole milliseconds up to 65,535.
+  Duration uplink_queue{};
+  ClockReport clock_report;  ///< Empty if absent.
 
   std::optional<ChallengeToken> challenge;
   absl::InlinedVector<ChallengeResponse, 2> responses;
@@ -136,7 +126,7 @@ struct RealtimePayload {
 };
 
 /// Returns an upper bound of the encoded size of `payload`, which also holds if `clock_epoch` and
-/// `link_excess` are set later.
+/// `uplink_queue` are set later.
 [[nodiscard]] std::size_t estimate_encoded_size(const RealtimePayload& payload);
 /// Returns an upper bound of the bytes that a frame of `payload_size` bytes adds to a payload.
 [[nodiscard]] constexpr std::size_t estimate_frame_size(std::size_t payload_size) {

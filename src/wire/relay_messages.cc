@@ -122,7 +122,7 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
   writer.write(response.cookie, kAddressCookieSize);
   writer.write_address(response.observed_address);
   writer.write_varint(response.pool_map_epoch);
-  if (response.status != BindStatus::kChallenge) writer.write(response.timestamp);
+  if (response.status != BindStatus::kChallenge) encode_server_time(response.time, writer);
 }
 
 BindResponse decode_bind_response(ByteReader& reader) {
@@ -134,7 +134,7 @@ BindResponse decode_bind_response(ByteReader& reader) {
                         .observed_address = reader.read_address(),
                         .pool_map_epoch = reader.read_varint(),
                         .covers_routes = covers_routes};
-  if (response.status != BindStatus::kChallenge) response.timestamp = reader.read<std::uint16_t>();
+  if (response.status != BindStatus::kChallenge) response.time = decode_server_time(reader);
   if (response.status > BindStatus::kProvenWithoutCertificate) reader.invalidate();
   return response;
 }

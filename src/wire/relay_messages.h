@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "roamlink/environment.h"
 #include "wire/byte_io.h"
+#include "wire/clock_report.h"
 #include "wire/fan_out.h"
 
 // The messages between devices and relays (docs/formats/relay.md). On the wire, each is followed by
@@ -72,7 +73,7 @@ struct BindResponse {
   SocketAddress observed_address;
   std::uint64_t pool_map_epoch = 0;  ///< 0 in a challenge.
   bool covers_routes = false;        ///< The address is proven, and so was `route_proof`.
-  std::uint16_t timestamp = 0;  ///< The relay's clock in milliseconds, truncated. 0 in a challenge.
+  ServerTime time;  ///< Not in a challenge.
 };
 
 /// Tells a device that packets wait for a new proof of `link`.

@@ -39,6 +39,7 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
   });
   if (pending_.size() == kMaxPendingCount) pending_.erase(pending_.begin());
   payload.challenge = generate_random<ChallengeToken>(random_);
+  payload.requests_clock_report = clock_.needs_report(now);
   pending_.push_back({*payload.challenge, path.id, now});
   path.is_check_requested = false;
   path.challenge_time = path.remote->challenge_time = now;
@@ -72,7 +73,7 @@ Path* ChallengeTracker::handle_response(const ChallengeResponse& response, PeerT
 
   DelayEstimator& estimate = path->estimate;
   const bool is_immediate = response.delay == Duration{};
-  add_delay_sample(*path, clock_, table_.get_baseline(*path), challenge.send_time,
+  add_delay_sample(*path, clock_, table_.get_baseline(*path, now), challenge.send_time,
                    send_time - response.delay,
                    is_immediate ? std::optional(now - challenge.send_time) : std::nullopt, now);
   estimate.decay_loss();

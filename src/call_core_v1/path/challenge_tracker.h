@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "path/clock_offset.h"
+#include "clock/peer_clock.h"
 #include "path/path_table.h"
 #include "wire/realtime_payload.h"
 
@@ -14,7 +14,7 @@ class ChallengeTracker {
   /// The longest time for which a response may be deferred.
   static constexpr Duration kMaxDeferral = 100ms;
 
-  ChallengeTracker(const PathTable& table, ClockOffset& clock, RandomSource& random)
+  ChallengeTracker(const PathTable& table, PeerClock& clock, RandomSource& random)
       : table_(table), clock_(clock), random_(random) {}
 
   /// Adds a fresh challenge to `payload`, which the caller must send on `path` and nowhere else.
@@ -45,7 +45,7 @@ class ChallengeTracker {
   void update_timeout();
 
   const PathTable& table_;
-  ClockOffset& clock_;
+  PeerClock& clock_;
   RandomSource& random_;
   std::vector<PendingChallenge> pending_;
   TimePoint timeout_ = kNever;

@@ -5,8 +5,6 @@
 namespace roamlink {
 namespace {
 
-// A shorter queue is within the asymmetry that deadlines allow for.
-constexpr Duration kMaxPoolJitter = 25ms;
 // Many connections notice one failure at about the same time, and share one probe.
 constexpr Duration kMinProbeInterval = 400ms;
 // A link that has been heard since its last probe and is quiet again has had a new failure.
@@ -160,33 +158,6 @@ void LinkSupervisor::poll_unheard_links(TimePoint now) {
     if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
       directory_.poll_relay(link->get_id(), now);
   }
-}
-
-std::optional<LinkExcess> LinkSupervisor::get_sender_excess(const SupervisedLink& link,
-                                                            TimePoint now) const {
-  const DelayExcess& excess = directory_.get_reachability(link.get_id()).delay_excess;
-  return describe_excess(excess, excess.uplink, excess.downlink, now);
-}
-
-std::optional<LinkExcess> LinkSupervisor::get_receiver_excess(const SupervisedLink& link,
-                                                              TimePoint now) const {
-  const DelayExcess& excess = directory_.get_reachability(link.get_id()).delay_excess;
-  return describe_excess(excess, excess.downlink, excess.uplink, now);
-}
-
-std::optional<LinkExcess> LinkSupervisor::describe_excess(const DelayExcess& excess,
-                                                          DelayExcess::Range forward,
-                                                          DelayExcess::Range reverse,
-                                                          TimePoint now) const {
-  if (excess.reference_time < input_clock_.get_discontinuity_time()) {
-    forward.max += reverse.max;
-    reverse.min = {};
-  }
-  // A queue on the way to only some relays may be on the way to the peer too.
-  const Duration forward_delay =
-      forward.max - forward.min > kMaxPoolJitter ? forward.max : forward.min;
-  if (forward_delay + reverse.min <= kMaxPoolJitter) return std::nullopt;
-  return LinkExcess{forward_delay, reverse.min, std::max(now - excess.sample_time, Duration{})};
 }
 
 LinkCandidates LinkSupervisor::describe_link(const SupervisedLink& link, TimePoint now) const {

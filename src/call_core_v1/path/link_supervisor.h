@@ -70,13 +70,6 @@ class LinkSupervisor {
   /// Returns when a relay was last found to have lost a binding.
   [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
 
-  /// These return what the latest round trips from `link` to its relays say about frames that it
-  /// sends or receives. They return `std::nullopt` if jitter explains the excess.
-  [[nodiscard]] std::optional<LinkExcess> get_sender_excess(const SupervisedLink& link,
-                                                            TimePoint now) const;
-  [[nodiscard]] std::optional<LinkExcess> get_receiver_excess(const SupervisedLink& link,
-                                                              TimePoint now) const;
-
   /// Returns whether a server has answered on any link.
   [[nodiscard]] bool has_reached_pool() const {
     return std::ranges::any_of(links_, [](const SupervisedLink* link) {
@@ -124,11 +117,6 @@ class LinkSupervisor {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
-  /// `forward` is the direction of the frames in `excess`, and `reverse` the other one.
-  [[nodiscard]] std::optional<LinkExcess> describe_excess(const DelayExcess& excess,
-                                                          DelayExcess::Range forward,
-                                                          DelayExcess::Range reverse,
-                                                          TimePoint now) const;
   [[nodiscard]] LinkCandidates describe_link(const SupervisedLink& link, TimePoint now) const;
   [[nodiscard]] bool is_pool_unresponsive() const;
   /// Replaces the candidates of `link` with its current description, and returns how they changed.

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/ids.h"
+#include "clock/peer_clock.h"
 #include "call_core/pair_rules.h"
-#include "path/clock_offset.h"
 #include "path/detour_estimator.h"
 #include "path/lease.h"
 #include "path/link_budget.h"
@@ -145,9 +145,6 @@ struct Path {
     const Duration base_delay = estimate.get_base_delay();
     return std::min(base_delay, estimate.get_pool_delay().value_or(base_delay));
   }
-  [[nodiscard]] PathBaseline get_baseline() const {
-    return {estimate.get_pool_delay(), estimate.get_lowest_rtt()};
-  }
   [[nodiscard]] PathBudgets get_budgets() {
     return {budget, estimate.is_local() ? nullptr : &local->budget};
   }
@@ -211,7 +208,7 @@ struct Path {
 
 /// Tells `clock` and the estimate of `path` that a packet sent at `send_time` arrived at
 /// `arrival_time`. `rtt` is that of its answer, if the peer did not delay it.
-inline void add_delay_sample(Path& path, ClockOffset& clock, const PathBaseline& baseline,
+inline void add_delay_sample(Path& path, PeerClock& clock, const RouteBaseline& baseline,
                              TimePoint send_time, PeerTime arrival_time,
                              std::optional<Duration> rtt, TimePoint now) {
   const std::optional<Duration> delay = clock.record_outbound(send_time, arrival_time, baseline);

@@ -16,7 +16,7 @@ PathManager::PathManager(const PathContext& context, DeviceId peer, PacketProtec
                          CandidateExchange handshake, TimePoint now)
     : context_(context),
       table_(context.links),
-      clock_(handshake.send_time),
+      clock_(context.directory.get_clock(), handshake.send_time),
       sender_(context, peer, protector),
       selector_(table_, context.own_id > peer, now),
       challenges_(table_, clock_, context.random),

@@ -6,7 +6,7 @@
 
 #include "call_core/completed_handshake.h"
 #include "path/challenge_tracker.h"
-#include "path/clock_offset.h"
+#include "clock/peer_clock.h"
 #include "path/detour_prober.h"
 #include "path/packet_sender.h"
 #include "path/path_checker.h"
@@ -27,8 +27,10 @@ class PathManager {
   [[nodiscard]] const PathSelector& get_selector() const { return selector_; }
   [[nodiscard]] PacketSender& get_sender() { return sender_; }
   [[nodiscard]] StateAnnouncer& get_announcer() { return announcer_; }
-  [[nodiscard]] ClockOffset& get_clock() { return clock_; }
-  [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
+  /// See `PathTable::set_inbound_queue`.
+  void set_inbound_queue(Duration queue) { table_.set_inbound_queue(queue); }
+  [[nodiscard]] PeerClock& get_clock() { return clock_; }
+  [[nodiscard]] const PeerClock& get_clock() const { return clock_; }
   /// Returns whether the last `update_selection` was told of sessions.
   [[nodiscard]] bool has_sessions() const { return demand_.has_sessions; }
   /// Returns when the peer last answered anything, or when the sessions started if that is later.
@@ -105,7 +107,7 @@ class PathManager {
 
   const PathContext& context_;
   PathTable table_;
-  ClockOffset clock_;
+  PeerClock clock_;
   PacketSender sender_;
   PathSelector selector_;
   ChallengeTracker challenges_;

@@ -8,6 +8,10 @@
 namespace roamlink {
 namespace {
 
+// The links may not have measured a new queue yet, so each second of a path's age counts only
+// another 10 ms of unexplained delay as distance.
+constexpr std::int64_t kDistanceDivisor = 100;
+
 // Three links at each end need at most 63 paths. Relay paths are never subject to the limit.
 constexpr std::size_t kMaxPathCount = 96;
 // A peer behind symmetric NATs has one learned address per pair of links.
@@ -70,25 +74,28 @@ bool is_detour(const Path& path, ServerId relay) {
 
 }  // namespace
 
-PathBaseline PathTable::get_baseline(const Path& path) const {
-  PathBaseline baseline = path.get_baseline();
+RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
   const bool has_same_links = arrival_links_ == std::pair(path.local->get_id(), path.remote->link);
-  baseline.is_mixed = !has_same_links || (arrival_relay_ && is_detour(path, *arrival_relay_));
-  baseline.has_shorter_return = path.is_relayed() && !arrival_relay_;
-  baseline.is_direct = !path.is_relayed();
+  RouteBaseline baseline{.route = to_underlying(path.id),
+                         .max_inbound_excess = inbound_queue_,
+                         .is_mixed = !has_same_links ||
+                                     path.is_relayed() != arrival_relay_.has_value() ||
+                                     (arrival_relay_ && is_detour(path, *arrival_relay_))};
+  const std::optional<Duration> pool_delay = path.estimate.get_pool_delay();
+  if (!pool_delay) return baseline;
+  baseline.max_base_delay = *pool_delay;
   const LinkCandidates& local = path.local->candidates;
-  baseline.may_exceed_pool_delay =
-      baseline.pool_delay &&
-      !(path.is_relayed() ? has_measured_relay(local, path.remote->binding)
-                          : shares_nearest_relays(local, remote_set_.find_link(path.remote->link)));
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
-  if (path.is_relayed() && baseline.may_exceed_pool_delay && arrival_relay_ && remote != nullptr &&
-      has_same_links) {
+  if (path.is_relayed() ? has_measured_relay(local, path.remote->binding)
+                        : shares_nearest_relays(local, remote)) {
+    return baseline;
+  }
+  // The ends have measured different relays, so `pool_delay` lacks the distance between those.
+  baseline.max_base_delay += (now - std::min(path.first_answer_time, now)) / kDistanceDivisor;
+  if (path.is_relayed() && arrival_relay_ && remote != nullptr && has_same_links) {
     if (const auto detour =
-            find_return_detour(local, *remote, path.remote->binding, *arrival_relay_)) {
-      baseline.return_pool_delay = local.pool_delay + remote->pool_delay + detour->to_pool_delays;
-      baseline.max_return_detour = detour->to_outbound_delay;
-    }
+            find_return_detour(local, *remote, path.remote->binding, *arrival_relay_))
+      baseline.max_inbound_excess += std::max(detour->to_outbound_delay, Duration{});
   }
   return baseline;
 }

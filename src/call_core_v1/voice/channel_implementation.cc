@@ -22,13 +22,6 @@ constexpr Duration kHoldReportDelay = 700ms;
 constexpr Duration kClockReviewInterval = 300ms;
 constexpr std::uint8_t kClockReviewCount = 4;
 
-/// Returns a value that is equal for packets that came over the same links and relay.
-std::uint64_t make_route_key(const IncomingPacket& packet, LinkId sender_link) {
-  const std::uint64_t relay = packet.relay ? std::uint64_t{to_underlying(*packet.relay)} + 1 : 0;
-  return (relay * kMaxLinkCount + to_underlying(packet.link)) * kMaxLinkCount +
-         to_underlying(sender_link);
-}
-
 }  // namespace
 
 Channel::Implementation::Implementation(const PathContext& context, DeviceId peer,
@@ -58,6 +51,22 @@ void Channel::Implementation::handle_clock_discontinuity(TimePoint now) {
   paths_.get_clock().handle_local_discontinuity(now);
   paths_.get_sender().announce_clock_epoch(now);
   restart_clock_review(now);
+}
+
+PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, LinkId link,
+                                                TimePoint arrival_time) {
+  PeerClock& clock = paths_.get_clock();
+  const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time);
+  if (!payload.clock_report.empty()) clock.record_report(payload.clock_report);
+  if (payload.requests_clock_report) paths_.get_sender().request_clock_report();
+  auto& uplink_queue = peer_uplink_queues_.at(to_underlying(payload.sender_link));
+  if (!payload.responses.empty())
+    uplink_queue = std::chrono::floor<std::chrono::milliseconds>(payload.uplink_queue);
+  if (!payload.responses.empty() || payload.feedback) {
+    paths_.set_inbound_queue(uplink_queue +
+                             context_.directory.get_reachability(link).delays.max_downlink_queue);
+  }
+  return send_time;
 }
 
 void Channel::Implementation::restart_clock_review(TimePoint time) {
@@ -164,12 +173,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   }
   // Its timestamp precedes a discontinuity, so the packet counts as lost.
   if (packet.content.packet_number + 1 < peer_clock_epoch_) return PacketResult::kAccepted;
-  const PeerTime send_time = paths_.get_clock().record_inbound(
-      payload->timestamp, arrival_time, make_route_key(packet, payload->sender_link));
-  if (!payload->responses.empty()) {
-    paths_.get_clock().set_link_excess(context_.links.get_receiver_excess(link, arrival_time),
-                                       payload->link_excess);
-  }
+  const PeerTime send_time = record_timing(*payload, link.get_id(), arrival_time);
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {
@@ -237,7 +241,7 @@ void Channel::Implementation::review_clock_margin(TimePoint now) {
       ++clock_review_count_ < kClockReviewCount ? now + kClockReviewInterval : kNever;
   Path* active = paths_.get_selector().get_active();
   if (active == nullptr) return;
-  const ClockOffset& clock = paths_.get_clock();
+  const PeerClock& clock = paths_.get_clock();
   if (!clock.is_bounded() && !calls_.is_empty()) paths_.request_check(*active, now);
   if (now < active->get_spare_time()) return;
   const Duration excess_margin = clock.get_deadline_margin() - clock.get_peer_margin();

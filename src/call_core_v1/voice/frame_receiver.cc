@@ -31,7 +31,7 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   CallState* call = calls_.find_call(frame.call);
   if (call == nullptr) return false;
   call->is_accepted = true;
-  const ClockOffset& clock = paths_.get_clock();
+  const PeerClock& clock = paths_.get_clock();
   const TimePoint submit_time = clock.to_local_time(send_time - frame.age);
   const TimePoint expiry_time =
       submit_time + call->entry.options.deadline - clock.get_deadline_margin();
@@ -80,7 +80,7 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
       reply.feedback = arrivals_.make_feedback(now);
   }
   if (payload.frames.empty()) return;
-  const ClockOffset& clock = paths_.get_clock();
+  const PeerClock& clock = paths_.get_clock();
   const Duration margin = std::min<Duration>(clock.get_deadline_margin(), kMaxFrameDeadline);
   arrivals_.set_deadline_margin(margin > clock.get_peer_margin() + kMinReportedMarginExcess
                                     ? std::chrono::ceil<std::chrono::milliseconds>(margin)

@@ -9,10 +9,14 @@
 #include "base/time_util.h"
 #include "crypto/random_sources.h"
 #include "platform/io/clock.h"
+#include "platform/io/wall_clock.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
 namespace {
+
+// The wall clock and the monotonic one differ only by steps, so their offset is read this rarely.
+constexpr Duration kWallClockInterval = 1s;
 
 constexpr std::size_t kReceiveBatchSize = 64;
 // Receiving costs about an eighth of sending. Reading ahead moves a backlog from the kernel's
@@ -120,6 +124,11 @@ void RelayWorker::take_datagrams(DatagramList& datagrams) {
 
 void RelayWorker::process_datagrams() {
   const TimePoint start_time = read_clock();
+  if (start_time - wall_clock_time_ >= kWallClockInterval) {
+    wall_clock_time_ = start_time;
+    const WallClockReading reading = read_wall_clock();
+    server_.set_wall_clock(reading.since_epoch - reading.time.time_since_epoch(), reading.max_error);
+  }
   server_.advance(start_time);
   bool has_work = false;
   do {

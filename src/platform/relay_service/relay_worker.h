@@ -76,6 +76,7 @@ class RelayWorker {
   const List& workers_;
   EventLoop loop_;
   RelayServer server_;
+  TimePoint wall_clock_time_ = kDistantPast;  ///< When `server_` was last given the wall clock.
   ReceiveBatch input_;
   std::vector<Port> ports_;
   std::vector<XdpPort> xdp_ports_;
