@@ -1,0 +1,1 @@
+roamlink_add_test(clock roamlink_clock roamlink_crypto)

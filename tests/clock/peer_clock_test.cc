@@ -1,0 +1,161 @@
+#include "clock/peer_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace roamlink {
+namespace {
+
+/// A connection without servers to a peer whose clock has an offset.
+struct ClockPair {
+  Duration offset = -12345678ms;
+  TimePoint now{1000s};
+  DeviceClock device;
+  PeerClock clock{device, now - 200ms};
+
+  PeerTime receive_packet(Duration delay) {
+    return clock.record_inbound(
+        PeerClock::make_timestamp(now - delay + offset) % (1 << kTimestampBits), now);
+  }
+
+  /// Exchanges a challenge and its response. Returns how much older the response appears than it
+  /// is.
+  Duration exchange_packets(Duration outbound_delay, Duration inbound_delay,
+                            const RouteBaseline& baseline = {}) {
+    const TimePoint send_time = now;
+    now += outbound_delay + inbound_delay;
+    const PeerTime time = receive_packet(inbound_delay);
+    clock.record_outbound(send_time, time, baseline);
+    return now - clock.to_local_time(time) - inbound_delay;
+  }
+
+  /// Returns the age that the deadline check assumes for a packet that has taken `delay`.
+  Duration measure_max_age(Duration delay) {
+    const PeerTime time = receive_packet(delay);
+    return now - clock.to_local_time(time) + clock.get_deadline_margin();
+  }
+};
+
+TEST(PeerClockTest, HandshakeBoundsTheAgeBeforeTheFirstRoundTrip) {
+  ClockPair pair;
+  EXPECT_GE(pair.measure_max_age(20ms), 200ms);
+  EXPECT_TRUE(pair.clock.needs_round_trip(10ms));
+}
+
+TEST(PeerClockTest, QueueThatDistortsEveryRoundTripIsNoBaseDelay) {
+  for (const RouteBaseline& baseline :
+       {RouteBaseline{.max_base_delay = 50ms}, RouteBaseline{.max_inbound_excess = 90ms}}) {
+    ClockPair pair;
+    for (int round = 0; round < 50; ++round, pair.now += 1s) {
+      pair.exchange_packets(50ms, 140ms, baseline);
+      ASSERT_GE(pair.measure_max_age(140ms), 140ms) << round;
+    }
+  }
+}
+
+TEST(PeerClockTest, RoundTripsWithQueuesInOppositeDirectionsGiveTheOffset) {
+  ClockPair pair;
+  pair.exchange_packets(155ms, 55ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(55ms, 155ms)), 2ms);
+  EXPECT_LT(pair.clock.get_deadline_margin(), 17ms);
+}
+
+TEST(PeerClockTest, RouteThatWasOnlyMeasuredInAQueueDoesNotMoveTheOffset) {
+  for (const auto& [outbound_delay, inbound_delay] :
+       {std::pair{65ms, 120ms}, std::pair{130ms, 50ms}, std::pair{33ms, 261ms}}) {
+    ClockPair pair;
+    pair.exchange_packets(60ms, 60ms);
+    for (int round = 0; round < 5; ++round, pair.now += 1s) {
+      EXPECT_LT(std::chrono::abs(pair.exchange_packets(outbound_delay, inbound_delay, {.route = 1})),
+                2ms);
+    }
+  }
+}
+
+TEST(PeerClockTest, MixedRoundTripsDoNotMoveAnOffsetThatASymmetricOneSupports) {
+  for (const auto& [outbound_delay, inbound_delay] : {std::pair{10ms, 92ms}, std::pair{92ms, 10ms}}) {
+    ClockPair pair;
+    pair.exchange_packets(92ms, 92ms);
+    for (int round = 0; round < 20; ++round) {
+      pair.exchange_packets(outbound_delay, inbound_delay, {.is_mixed = true});
+      EXPECT_GE(pair.measure_max_age(92ms), 92ms) << round;
+      EXPECT_LE(pair.measure_max_age(92ms), 110ms) << round;
+    }
+  }
+}
+
+TEST(PeerClockTest, StallOfTheFirstLocalPathMakesNoFrameLate) {
+  ClockPair pair;
+  pair.exchange_packets(6ms, 55ms);
+  pair.exchange_packets(45ms, 45ms, {.route = 1, .max_base_delay = 45ms});
+  EXPECT_GE(pair.measure_max_age(45ms), 45ms);
+}
+
+TEST(PeerClockTest, DrainingQueueMakesNoFrameLateBeforeTheNextRoundTrip) {
+  ClockPair pair;
+  pair.exchange_packets(35ms, 335ms, {.max_base_delay = 35ms});
+  pair.exchange_packets(115ms, 345ms, {.route = 1, .max_base_delay = 195ms});
+  for (Duration delay = 325ms; delay >= 35ms; delay -= 10ms, pair.now += 20ms)
+    EXPECT_GE(pair.measure_max_age(delay), delay);
+}
+
+TEST(PeerClockTest, FallOfTheInboundDelayIsNoStep) {
+  ClockPair pair;
+  for (int round = 0; round < 5; ++round) pair.exchange_packets(70ms, 70ms);
+  pair.exchange_packets(70ms, 20ms, {.route = 1, .max_base_delay = 20ms});
+  EXPECT_LT(pair.measure_max_age(20ms), 65ms);
+}
+
+TEST(PeerClockTest, WorstCaseDriftNeedsNoRoundTrip) {
+  ClockPair pair;
+  pair.exchange_packets(75ms, 75ms);
+  for (int round = 0; round < 5; ++round) {
+    pair.now += 4s;
+    pair.receive_packet(75ms);
+    EXPECT_FALSE(pair.clock.needs_round_trip(10ms)) << round;
+  }
+}
+
+TEST(PeerClockTest, FindsAStepThatTheLossOfAFastPathHides) {
+  for (const Duration step : {50ms, 125ms}) {
+    ClockPair pair;
+    pair.exchange_packets(5ms, 5ms);
+    pair.offset += step;
+    for (int round = 0; round < 3; ++round)
+      pair.exchange_packets(70ms, 70ms, {.route = 1, .max_base_delay = 70ms});
+    EXPECT_GE(pair.measure_max_age(70ms), step == 125ms ? 70ms : 70ms + 16ms - step);
+  }
+}
+
+TEST(PeerClockTest, IgnoresAReportWhoseAgeIncludesAStep) {
+  ClockPair pair;
+  pair.exchange_packets(60ms, 60ms);
+  const TimePoint send_time = pair.now;
+  pair.now += 130ms;
+  pair.offset += 150ms;
+  EXPECT_EQ(pair.clock.record_outbound(send_time, pair.receive_packet(60ms) - 160ms), std::nullopt);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(60ms, 60ms)), 5ms);
+}
+
+TEST(PeerClockTest, NoFrameIsTimelyBetweenAProvenStepAndTheNextRoundTrip) {
+  ClockPair pair;
+  pair.exchange_packets(20ms, 20ms);
+  pair.offset += 1s;
+  EXPECT_GE(pair.measure_max_age(280ms), 280ms);
+  EXPECT_FALSE(pair.clock.is_bounded());
+  EXPECT_EQ(pair.clock.get_peer_margin(), 16ms);
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(20ms, 20ms)), 2ms);
+  EXPECT_LT(pair.clock.get_deadline_margin(), 17ms);
+}
+
+TEST(PeerClockTest, IgnoresARoundTripThatSpansALocalDiscontinuity) {
+  ClockPair pair;
+  pair.exchange_packets(40ms, 40ms);
+  const TimePoint send_time = pair.now;
+  pair.now += 10ms;
+  pair.clock.handle_local_discontinuity(pair.now);
+  EXPECT_EQ(pair.clock.record_outbound(send_time, pair.receive_packet(0ms)), std::nullopt);
+  EXPECT_FALSE(pair.clock.is_bounded());
+}
+
+}  // namespace
+}  // namespace roamlink
