@@ -1,7 +1,5 @@
 #include "clock/device_clock.h"
 
-#include <functional>
-
 namespace roamlink {
 namespace {
 
@@ -42,7 +40,7 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
   const OffsetRange bounds{time.since_epoch - now.time_since_epoch(),
                            time.since_epoch + kTimestampTick - send_time.time_since_epoch()};
   const std::optional<OffsetEstimate> before = server.filter.get_estimate(now);
-  const OffsetFilter::Result result = server.filter.add_round_trip({route, bounds}, now);
+  const OffsetFilter::Result result = server.filter.add_round_trip(bounds, {route}, now);
   const OffsetEstimate after = server.filter.get_estimate(now).value_or(OffsetEstimate{});
   record_change(before, after);
   server.max_error = time.max_error;
@@ -53,28 +51,27 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
   }
   if (bounds.get_width() <= 2 * result.base_delay + kDelayJitter)
     server.update_drift({route, now, bounds.get_midpoint()});
-  const auto get_queue = [&](Duration delay) {
-    return std::max(delay - result.base_delay, Duration{});
-  };
-  return LinkDelays{.sustained_rtt = 2 * result.sustained_delay,
-                    .max_uplink_queue = get_queue(bounds.upper - after.likely.lower),
-                    .min_downlink_queue = get_queue(after.likely.lower - bounds.lower),
-                    .max_downlink_queue = get_queue(after.likely.upper - bounds.lower)};
+  const auto ignore_jitter = [](Duration excess) { return excess > 2 * kDelayJitter ? excess : 0ms; };
+  return LinkDelays{
+      .sustained_rtt = 2 * result.sustained_delay,
+      .min_downlink_queue = std::max(after.likely.lower - bounds.lower - result.base_delay, {}),
+      .max_uplink_excess = ignore_jitter(2 * (bounds.get_midpoint() - after.likely.lower)),
+      .max_downlink_excess = ignore_jitter(2 * (after.likely.upper - bounds.get_midpoint()))};
 }
 
 bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint now) {
   const Duration offset = utc_time - now.time_since_epoch();
   const OffsetRange bounds{offset - max_error, offset + max_error};
-  const std::optional<Offset> before = get_reference_offset(now);
-  if (const auto pool = get_pool_offset(now); pool && !pool->estimate.proven.overlaps(bounds)) {
+  if (const auto pool = get_pool_offset(now); pool && !pool->proven.overlaps(bounds)) {
+    if (reference_) ++revision_;
     reference_.reset();
-    ++reference_conflict_count_;
     ++sample_count_;
-    revision_ += before ? 1 : 0;
+    record_reference_conflict();
     return false;
   }
-  reference_ = {ClockSource::kReference, {bounds, bounds}, now};
-  record_change(before ? std::optional(before->estimate) : std::nullopt, reference_->estimate);
+  record_change(get_reference_offset(now), {bounds, bounds});
+  reference_ = bounds;
+  reference_time_ = now;
   return true;
 }
 
@@ -105,42 +102,37 @@ DeviceClock::Server& DeviceClock::ensure_server(ServerId id) {
   return servers_.emplace_back(Server{id});
 }
 
-std::optional<DeviceClock::Offset> DeviceClock::get_pool_offset(TimePoint now) const {
+std::optional<OffsetEstimate> DeviceClock::get_pool_offset(TimePoint now) const {
   absl::InlinedVector<OffsetEstimate, kMaxServerCount> estimates;
-  absl::InlinedVector<TimePoint, kMaxServerCount> sample_times;
   for (const Server& server : servers_) {
     const std::optional<OffsetEstimate> estimate = server.filter.get_estimate(now);
-    if (!estimate || !server.max_error) continue;
-    estimates.push_back(*estimate + OffsetRange{-*server.max_error, *server.max_error});
-    sample_times.push_back(server.sample_time);
+    if (estimate && server.max_error)
+      estimates.push_back(*estimate + OffsetRange{-*server.max_error, *server.max_error});
   }
-  if (estimates.size() < 2) return std::nullopt;
-  std::ranges::sort(sample_times, std::greater{});
-  return Offset{ClockSource::kPool, combine_estimates(estimates), sample_times[1]};
+  return estimates.size() < 2 ? std::nullopt : std::optional(combine_estimates(estimates));
 }
 
-std::optional<DeviceClock::Offset> DeviceClock::get_reference_offset(TimePoint now) const {
+std::optional<OffsetEstimate> DeviceClock::get_reference_offset(TimePoint now) const {
   if (!reference_) return std::nullopt;
-  Offset offset = *reference_;
-  offset.estimate = offset.estimate + kReferenceDrift.get_change(now - offset.sample_time);
-  return offset;
+  const OffsetRange range = *reference_ + kReferenceDrift.get_change(now - reference_time_);
+  return OffsetEstimate{range, range};
 }
 
 std::optional<Duration> DeviceClock::get_reference_error(TimePoint now) const {
-  const std::optional<Offset> offset = get_reference_offset(now);
-  return offset ? std::optional(offset->estimate.proven.get_width() / 2) : std::nullopt;
+  const std::optional<OffsetEstimate> offset = get_reference_offset(now);
+  return offset ? std::optional(offset->proven.get_width() / 2) : std::nullopt;
 }
 
 DeviceClock::Offsets DeviceClock::get_offsets(TimePoint now) const {
   Offsets offsets;
-  if (const std::optional<Offset> reference = get_reference_offset(now))
-    offsets.push_back(*reference);
-  const std::optional<Offset> pool = get_pool_offset(now);
-  if (pool) offsets.push_back(*pool);
+  if (const std::optional<OffsetEstimate> reference = get_reference_offset(now))
+    offsets.push_back({ClockSource::kReference, *reference});
+  const std::optional<OffsetEstimate> pool = get_pool_offset(now);
+  if (pool) offsets.push_back({ClockSource::kPool, *pool});
   for (const Server& server : servers_) {
     const std::optional<OffsetEstimate> estimate = server.filter.get_estimate(now);
     if (estimate && !(pool && server.max_error.value_or(Duration::max()) <= kMaxSynchronizedError))
-      offsets.push_back({make_clock_source(server.id), *estimate, server.sample_time});
+      offsets.push_back({make_clock_source(server.id), *estimate});
   }
   return offsets;
 }
@@ -149,14 +141,13 @@ ClockReport DeviceClock::make_report(TimePoint now) const {
   using std::chrono::floor;
   ClockReport report;
   const Duration timestamp = floor<TimestampTicks>(now.time_since_epoch());
-  for (const auto& [source, estimate, sample_time] : get_offsets(now)) {
+  for (const auto& [source, estimate] : get_offsets(now)) {
     const Duration lower = floor<TimestampTicks>(estimate.likely.lower);
     report.push_back({.source = source,
                       .timestamp = static_cast<std::uint32_t>((timestamp + lower) / kTimestampTick),
                       .likely_width = estimate.likely.upper - lower,
                       .max_decrease = std::max(lower - estimate.proven.lower, Duration{}),
-                      .max_increase = estimate.proven.upper - estimate.likely.upper,
-                      .age = now - sample_time});
+                      .max_increase = estimate.proven.upper - estimate.likely.upper});
   }
   return report;
 }

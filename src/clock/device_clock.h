@@ -16,7 +16,11 @@ namespace roamlink {
 struct LinkDelays {
   /// An RTT above the lowest that both directions have kept for seconds, or 0.
   Duration sustained_rtt{};
-  Duration max_uplink_queue{};
+  Duration min_downlink_queue{};
+  /// The most by which the queue of each direction exceeded that of the other. 0 for jitter.
+  Duration max_uplink_excess{};
+  Duration max_downlink_excess{};
+};
   Duration min_downlink_queue{};
   Duration max_downlink_queue{};
 };
@@ -31,7 +35,6 @@ class DeviceClock {
   struct Offset {
     ClockSource source{};
     OffsetEstimate estimate;  ///< The source's time minus the local time.
-    TimePoint sample_time;
   };
   using Offsets = absl::InlinedVector<Offset, kMaxClockReadingCount>;
 
@@ -81,12 +84,13 @@ class DeviceClock {
 
   Server& ensure_server(ServerId id);
   /// Returns `std::nullopt` unless two servers state an error bound.
-  [[nodiscard]] std::optional<Offset> get_pool_offset(TimePoint now) const;
-  [[nodiscard]] std::optional<Offset> get_reference_offset(TimePoint now) const;
+  [[nodiscard]] std::optional<OffsetEstimate> get_pool_offset(TimePoint now) const;
+  [[nodiscard]] std::optional<OffsetEstimate> get_reference_offset(TimePoint now) const;
   void record_change(const std::optional<OffsetEstimate>& before, const OffsetEstimate& after);
 
   std::vector<Server> servers_;
-  std::optional<Offset> reference_;
+  std::optional<OffsetRange> reference_;
+  TimePoint reference_time_;
   TimePoint discontinuity_time_ = kDistantPast;
   std::uint32_t sample_count_ = 0;
   std::uint32_t revision_ = 0;

@@ -1,5 +1,7 @@
 #include "clock/offset_filter.h"
 
+#include <cassert>
+#include <tuple>
 #include <utility>
 
 namespace roamlink {
@@ -15,7 +17,7 @@ constexpr std::uint8_t kMinConfirmationCount = 2;
 }  // namespace
 
 Duration OffsetFilter::Route::get_base_delay() const {
-  return std::max(std::min(idle_delay, max_base_delay), sustained_delay);
+  return std::max(std::min({idle_delay, max_base_delay, unexplained_delay}), sustained_delay);
 }
 
 OffsetRange OffsetFilter::Route::get_likely_range() const {
@@ -63,32 +65,54 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_time = kNever;
 }
 
-OffsetFilter::Result OffsetFilter::add_round_trip(const RoundTrip& trip, TimePoint now) {
+OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
+                                                  const RouteBaseline& baseline, TimePoint now,
+                                                  std::uint64_t inbound_route) {
   apply_drift(now);
-  Route& route = ensure_route(trip);
+  Route& route = ensure_route(baseline);
   const bool is_step =
-      estimate_ && (!estimate_->proven.overlaps(trip.bounds) || route.shows_step(trip.bounds));
+      estimate_ && (!estimate_->proven.overlaps(bounds) || route.shows_step(bounds));
   if (is_step) discard_bounds();
   route.sample_time = now;
-  route.max_base_delay = trip.max_base_delay;
-  route.update_min_rtt(trip.bounds);
-  if (estimate_ && !trip.is_mixed)
-    route.update_sustained_delay(trip.bounds, estimate_->likely, now);
-  route.bounds = route.bounds.value_or(trip.bounds).narrow_to(trip.bounds);
-  estimate_ = {(estimate_ ? estimate_->proven : trip.bounds).narrow_to(trip.bounds)};
+  route.inbound_route = inbound_route;
+  route.max_base_delay = baseline.max_base_delay;
+  // A queue may have drained since its measurement, so each is subtracted from only one round trip.
+  if (std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess)
+    route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
+  route.update_min_rtt(bounds);
+  if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
+  route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
+  estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
+  std::ranges::sort(routes_, {}, [](const Route& each) {
+    return std::tuple(each.is_mixed, each.min_rtt, each.key);
+  });
   update_likely_range();
-  const Route& sorted_route = ensure_route(trip);
+  const Route& sorted_route = ensure_route(baseline);
   return {is_step, sorted_route.get_base_delay(), sorted_route.sustained_delay};
 }
 
-bool OffsetFilter::add_bounds(const OffsetRange& bounds, TimePoint now) {
-  const OffsetEstimate estimate = get_estimate(now).value_or(OffsetEstimate{bounds, bounds});
-  if (!estimate.proven.overlaps(bounds)) return false;
-  const OffsetRange proven = estimate.proven.narrow_to(bounds);
-  if (estimate_ && proven.get_width() == estimate.proven.get_width()) return true;
+OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uint64_t inbound_route,
+                                                        TimePoint now) {
+  assert(estimate_);
   apply_drift(now);
-  estimate_ = {proven, proven.narrow_to(estimate.likely)};
-  return true;
+  if (bound < estimate_->proven.lower) return BoundResult::kDisjoint;
+  Duration decrease{};
+  const auto apply_bound = [&](OffsetRange& range) {
+    decrease = std::max(decrease, range.upper - bound);
+    range.upper = std::clamp(bound, range.lower, range.upper);
+  };
+  apply_bound(estimate_->proven);
+  for (Route& route : routes_) {
+    if (route.bounds && route.inbound_route == inbound_route) apply_bound(*route.bounds);
+  }
+  if (decrease > Duration{}) update_likely_range();
+  return decrease > kDelayJitter ? BoundResult::kFaster : BoundResult::kConsistent;
+}
+
+void OffsetFilter::set_initial_bounds(const OffsetRange& bounds, TimePoint now) {
+  assert(!estimate_);
+  estimate_ = {bounds, bounds};
+  update_time_ = now;
 }
 
 void OffsetFilter::discard_bounds() {
@@ -115,20 +139,17 @@ void OffsetFilter::apply_drift(TimePoint now) {
   }
 }
 
-OffsetFilter::Route& OffsetFilter::ensure_route(const RoundTrip& trip) {
+OffsetFilter::Route& OffsetFilter::ensure_route(const RouteBaseline& baseline) {
   const auto route = std::ranges::find_if(routes_, [&](const Route& each) {
-    return each.key == trip.route && each.is_mixed == trip.is_mixed;
+    return each.key == baseline.route && each.is_mixed == baseline.is_mixed;
   });
   if (route != routes_.end()) return *route;
   if (routes_.size() == kMaxRouteCount)
     routes_.erase(std::ranges::min_element(routes_, {}, &Route::sample_time));
-  return routes_.emplace_back(Route{.key = trip.route, .is_mixed = trip.is_mixed});
+  return routes_.emplace_back(Route{.key = baseline.route, .is_mixed = baseline.is_mixed});
 }
 
 void OffsetFilter::update_likely_range() {
-  std::ranges::sort(routes_, {}, [](const Route& route) {
-    return std::tuple(route.is_mixed, route.min_rtt, route.key);
-  });
   OffsetRange likely = estimate_->proven;
   for (Route& route : routes_) {
     if (!route.bounds) continue;

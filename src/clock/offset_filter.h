@@ -13,6 +13,19 @@ inline constexpr Duration kDelayJitter = 5ms;
 /// The error of an offset that was measured over a route whose directions differ by 30 ms.
 inline constexpr Duration kAsymmetryMargin = 15ms;
 
+/// What other measurements say about the route of a round trip.
+struct RouteBaseline {
+  std::uint64_t route = 0;  ///< Equal for round trips with the same base delay.
+  /// The most that one direction takes without queues.
+  Duration max_base_delay = Duration::max();
+  /// By how much a queue or a detour may have made the answer slower than the request.
+  Duration max_inbound_excess{};
+  /// The answer took another route than the request, so the directions may differ by any delay.
+  bool is_mixed = false;
+  /// Both directions crossed a server, so the RTT includes both devices' RTTs to their servers.
+  bool is_relayed = false;
+};
+
 /// Estimates the offset between two clocks from round trips over several routes.
 ///
 /// Each round trip bounds the offset from both sides, and the bounds widen by drift. Taking a
@@ -21,15 +34,6 @@ inline constexpr Duration kAsymmetryMargin = 15ms;
 /// from disjoint ranges, never from a change of delay.
 class OffsetFilter {
  public:
-  struct RoundTrip {
-    std::uint64_t route = 0;  ///< Equal for round trips with the same base delay.
-    OffsetRange bounds;       ///< Its width is the RTT.
-    /// What other measurements allow as the base delay of one direction.
-    Duration max_base_delay = Duration::max();
-    /// The answer took another route than the request, so the directions may differ by any delay.
-    bool is_mixed = false;
-  };
-
   struct Result {
     bool is_step = false;  ///< The earlier bounds were discarded.
     Duration base_delay{};
@@ -37,10 +41,20 @@ class OffsetFilter {
     Duration sustained_delay{};
   };
 
-  Result add_round_trip(const RoundTrip& trip, TimePoint now);
-  /// Adds bounds that say nothing about a base delay. Returns false, and changes nothing, if they
-  /// are disjoint from the proven range.
-  [[nodiscard]] bool add_bounds(const OffsetRange& bounds, TimePoint now);
+  enum class BoundResult : std::uint8_t {
+    kConsistent,
+    kFaster,    ///< The packet was faster than its route has been, or a clock has stepped.
+    kDisjoint,  ///< A clock has stepped. The filter is unchanged.
+  };
+
+  /// The width of `bounds` is the RTT, and its upper bound comes from a packet over `inbound_route`.
+  Result add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline, TimePoint now,
+                        std::uint64_t inbound_route = 0);
+  /// Adds the bound of one packet. Precondition: there are bounds.
+  [[nodiscard]] BoundResult add_upper_bound(Duration bound, std::uint64_t inbound_route,
+                                            TimePoint now);
+  /// Sets bounds that say nothing about a base delay. Precondition: there are none.
+  void set_initial_bounds(const OffsetRange& bounds, TimePoint now);
   /// Keeps the routes' base delays, which a step of either clock does not change.
   void discard_bounds();
   void set_drift(DriftRange drift) { drift_ = drift; }
@@ -51,6 +65,7 @@ class OffsetFilter {
  private:
   struct Route {
     std::uint64_t key = 0;
+    std::uint64_t inbound_route = 0;  ///< Of the last answer.
     bool is_mixed = false;
     std::uint8_t confirmation_count = 0;  ///< Of `idle_offset`.
     std::optional<OffsetRange> bounds;
@@ -59,6 +74,9 @@ class OffsetFilter {
     /// Half of `min_rtt`, or less if a faster route shows that one direction had a queue.
     Duration idle_delay{};
     Duration max_base_delay{};
+    /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after it.
+    std::optional<Duration> inbound_excess;
+    Duration unexplained_delay{};
     Duration sustained_delay{};
     /// The midpoint of the last round trip that took about `min_rtt`, widened by drift.
     OffsetRange idle_offset;
@@ -77,7 +95,7 @@ class OffsetFilter {
   };
 
   void apply_drift(TimePoint now);
-  Route& ensure_route(const RoundTrip& trip);
+  Route& ensure_route(const RouteBaseline& baseline);
   /// Precondition: `estimate_` has a value.
   void update_likely_range();
 

@@ -14,6 +14,8 @@ constexpr Duration kMinRoundTripInterval = 600ms;
 constexpr Duration kReportInterval = 10s;
 // The interval while the offset is in doubt. Devices measure their servers every 4 s.
 constexpr Duration kMinReportInterval = 1s;
+// By then both devices have measured their servers again.
+constexpr Duration kRelayedRttLifetime = 4s;
 
 }  // namespace
 
@@ -22,25 +24,25 @@ std::uint32_t PeerClock::make_timestamp(TimePoint now) {
       std::chrono::floor<TimestampTicks>(now.time_since_epoch()).count());
 }
 
-PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now) {
+PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route) {
   const bool is_first = arrival_time_ == kDistantPast;
   const Duration previous_delay = is_first ? Duration{} : arrival_time_ - to_local_time(send_time_);
   const std::int64_t expected_ticks =
       is_first ? timestamp : (now.time_since_epoch() - offset_) / kTimestampTick;
   send_time_ = {expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
   arrival_time_ = now;
+  inbound_route_ = route;
   const Duration bound = now.time_since_epoch() - send_time_.since_origin;
 
   bool is_step = std::exchange(has_discontinuity_, false);
-  if (is_bounded_) {
-    const std::optional<OffsetEstimate> estimate = filter_.get_estimate(now);
-    const Duration lower = estimate ? std::min(estimate->proven.lower, bound)
-                                    : bound - std::max(now - handshake_time_, Duration{});
-    if (estimate && bound < estimate->proven.upper - kDelayJitter) {
+  if (is_first && is_bounded_) {
+    filter_.set_initial_bounds({bound - std::max(now - handshake_time_, {}), bound}, now);
+  } else if (is_bounded_) {
+    const OffsetFilter::BoundResult result = filter_.add_upper_bound(bound, route, now);
+    if (result == OffsetFilter::BoundResult::kFaster) {
       is_unverified_ = true;
       min_peer_time_ = send_time_;
-    }
-    if (!filter_.add_bounds({lower, bound}, now)) {
+    } else if (result == OffsetFilter::BoundResult::kDisjoint) {
       // A queue or a slower path hides a part of the step, so nothing bounds its size.
       filter_.discard_bounds();
       record_step();
@@ -61,14 +63,12 @@ void PeerClock::record_report(const ClockReport& report) {
   report_time_ = arrival_time_;
   report_send_time_ = send_time_;
   peer_offsets_.clear();
-  const TimePoint send_time = to_local_time(send_time_);
   for (const ClockReading& reading : report) {
     const Duration lower = reading.timestamp * kTimestampTick - send_time_.since_origin;
     const OffsetRange likely{lower, lower + reading.likely_width};
     peer_offsets_.push_back(
         {reading.source,
-         {likely + OffsetRange{-reading.max_decrease, reading.max_increase}, likely},
-         send_time - reading.age});
+         {likely + OffsetRange{-reading.max_decrease, reading.max_increase}, likely}});
   }
   update_common_offsets();
   update_offset();
@@ -80,11 +80,13 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   const Duration upper = arrival_time_.time_since_epoch() - send_time_.since_origin;
   const Duration lower = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   if (lower > upper) return std::nullopt;
-  const Duration max_base_delay = std::clamp((upper - lower - baseline.max_inbound_excess) / 2,
-                                             Duration{}, baseline.max_base_delay);
-  const OffsetFilter::RoundTrip trip{baseline.route, {lower, upper}, max_base_delay,
-                                     baseline.is_mixed};
-  if (filter_.add_round_trip(trip, arrival_time_).is_step) record_step();
+  if (filter_.add_round_trip({lower, upper}, baseline, arrival_time_, inbound_route_).is_step)
+    record_step();
+  if (baseline.is_relayed && !baseline.is_mixed &&
+      (upper - lower < relayed_rtt_ || arrival_time_ - relayed_rtt_time_ > kRelayedRttLifetime)) {
+    relayed_rtt_ = upper - lower;
+    relayed_rtt_time_ = arrival_time_;
+  }
   round_trip_time_ = arrival_time_;
   is_bounded_ = true;
   is_unverified_ = false;
@@ -94,10 +96,7 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
 
 void PeerClock::handle_peer_discontinuity() {
   filter_.discard_bounds();
-  peer_offsets_.clear();
-  report_time_ = kDistantPast;
-  report_send_time_ = {Duration::min()};
-  reference_offset_ = server_offset_ = std::nullopt;
+  discard_report();
   is_bounded_ = false;
   has_discontinuity_ = true;
 }
@@ -108,7 +107,11 @@ void PeerClock::handle_local_discontinuity(TimePoint now) {
 }
 
 void PeerClock::record_step() {
-  step_time_ = arrival_time_;
+  discard_report();
+  distrusts_servers_ = true;
+}
+
+void PeerClock::discard_report() {
   peer_offsets_.clear();
   report_time_ = kDistantPast;
   report_send_time_ = {Duration::min()};
@@ -125,8 +128,7 @@ void PeerClock::update_common_offsets() {
   std::optional<OffsetEstimate> pool_offset;
   for (const DeviceClock::Offset& local : device_.get_offsets(arrival_time_)) {
     const auto peer = std::ranges::find(peer_offsets_, local.source, &DeviceClock::Offset::source);
-    if (peer == peer_offsets_.end() || std::min(local.sample_time, peer->sample_time) < step_time_)
-      continue;
+    if (peer == peer_offsets_.end()) continue;
     const OffsetEstimate difference = peer->estimate + drift - local.estimate;
     const Duration period = kTimestampTick * (1 << kReadingTimestampBits);
     const Duration distance = offset_ - difference.likely.get_midpoint();
@@ -144,30 +146,46 @@ void PeerClock::update_common_offsets() {
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
 }
 
+OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
+  if (!reference_offset_) return proven;
+  const OffsetRange reference =
+      reference_offset_->proven + DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  if (proven.overlaps(reference)) return proven.narrow_to(reference);
+  device_.record_reference_conflict();
+  std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
+    return offset.source == ClockSource::kReference;
+  });
+  reference_offset_.reset();
+  return proven;
+}
+
+OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
+  if (!server_offset_) return measured;
+  OffsetEstimate server = *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  const OffsetRange tolerance{-2 * kDelayJitter, 2 * kDelayJitter};
+  if (measured.likely.get_width() <= 2 * kDelayJitter && server.likely.get_width() <= 2 * kDelayJitter &&
+      server.likely.overlaps(measured.likely + tolerance)) {
+    distrusts_servers_ = false;
+  }
+  // Base delays that a relayed round trip has beaten include a queue, whose direction is unknown.
+  if (arrival_time_ - relayed_rtt_time_ <= 2 * kRelayedRttLifetime) {
+    const Duration queue = server.proven.get_width() - server.likely.get_width() - relayed_rtt_;
+    if (queue > 2 * kDelayJitter) server.likely = server.likely + OffsetRange{-queue / 2, queue / 2};
+  }
+  if (distrusts_servers_ || !measured.proven.overlaps(server.likely + tolerance) ||
+      !measured.proven.overlaps(server.proven)) {
+    return measured;
+  }
+  const OffsetRange proven = measured.proven.narrow_to(server.proven);
+  return {proven, proven.narrow_to(server.likely).narrow_to(measured.likely)};
+}
+
 void PeerClock::update_offset() {
   const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
   if (!measured) return;
   if (compared_sample_count_ != device_.get_sample_count()) update_common_offsets();
-  const OffsetRange drift = DriftRange{}.get_change(arrival_time_ - comparison_time_);
-  OffsetRange proven = measured->proven;
-  if (reference_offset_ && !proven.overlaps(reference_offset_->proven + drift)) {
-    device_.record_reference_conflict();
-    std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
-      return offset.source == ClockSource::kReference;
-    });
-    reference_offset_.reset();
-  }
-  if (reference_offset_) proven = proven.narrow_to(reference_offset_->proven + drift);
-
-  OffsetRange likely;
-  if (server_offset_ && proven.overlaps(server_offset_->proven + drift)) {
-    proven = proven.narrow_to(server_offset_->proven + drift);
-    likely = proven.narrow_to(server_offset_->likely + drift).narrow_to(measured->likely);
-  } else {
-    // An inbound queue may have drained since the last round trip.
-    likely = proven.narrow_to(measured->likely);
-    likely.lower = std::min(likely.lower, proven.get_midpoint());
-  }
+  const OffsetRange bounds = apply_reference(measured->proven);
+  const auto [proven, likely] = apply_servers({bounds, bounds.narrow_to(measured->likely)});
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
 }

@@ -19,16 +19,6 @@ struct PeerTime {
   }
 };
 
-/// What a connection knows about the route of a round trip.
-struct RouteBaseline {
-  std::uint64_t route = 0;  ///< Identifies the path of the outbound packet.
-  /// The most that this path takes in one direction without queues.
-  Duration max_base_delay = Duration::max();
-  /// What a queue or a detour may have added to the answer.
-  Duration max_inbound_excess{};
-  bool is_mixed = false;  ///< See `OffsetFilter::RoundTrip::is_mixed`.
-};
-
 /// Converts the timestamps of one peer to the local clock, and bounds the error.
 ///
 /// The offset is known from time references at both ends, from clocks that both devices have
@@ -45,7 +35,8 @@ class PeerClock {
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
-  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now);
+  /// `route` is equal for packets that came over the same links and relay.
+  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route = 0);
   /// Follows `record_inbound` for the packet that carried `report`.
   void record_report(const ClockReport& report);
   /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
@@ -76,10 +67,14 @@ class PeerClock {
   [[nodiscard]] bool needs_report(TimePoint now) const;
 
  private:
-  /// Discards the reports and samples of both devices that precede the last inbound packet.
+  void discard_report();
+  /// Distrusts the offsets of both devices, which may not have noticed the step.
   void record_step();
   /// Compares the offsets of both devices.
   void update_common_offsets();
+  /// These narrow the ranges of the connection's own packets.
+  [[nodiscard]] OffsetRange apply_reference(const OffsetRange& proven);
+  [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
   void update_offset();
 
   DeviceClock& device_;
@@ -89,6 +84,7 @@ class PeerClock {
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;
   PeerTime send_time_;
+  std::uint64_t inbound_route_ = 0;
 
   /// The peer's offsets, modulo the period of `ClockReading::timestamp`.
   std::vector<DeviceClock::Offset> peer_offsets_;
@@ -104,10 +100,14 @@ class PeerClock {
   Duration max_error_ = kAsymmetryMargin;  ///< By which `offset_` can be too high.
   TimePoint round_trip_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
-  TimePoint step_time_ = kDistantPast;           ///< When a step of either clock was last inferred.
+  /// The lowest recent RTT through a relay, and its time.
+  Duration relayed_rtt_{};
+  TimePoint relayed_rtt_time_ = kDistantPast;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
   bool is_bounded_ = true;
+  /// `server_offset_` has not agreed with the packets since they showed a step.
+  bool distrusts_servers_ = false;
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   /// A packet was faster than all before it, which a step explains as well as a faster route.
   bool is_unverified_ = true;

@@ -199,8 +199,14 @@ void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
 }
 
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
-  implementation_->relays_.handle_clock_discontinuity(now);
+  get_clock().handle_discontinuity(now);
+  // An idle device resumes often, and its next burst is early enough.
+  if (!implementation_->burst_timer_.has_sessions()) return;
+  implementation_->relays_.refresh_all_bindings(now);
+  implementation_->finish_input(now);
 }
+
+DeviceClock& DirectoryClient::get_clock() const { return implementation_->context_.get_clock(); }
 
 const LinkReachability& DirectoryClient::get_reachability(LinkId link) const {
   return implementation_->relays_.get_reachability(link);

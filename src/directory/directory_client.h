@@ -8,10 +8,10 @@
 #include <variant>
 
 #include "base/ids.h"
+#include "clock/device_clock.h"
 #include "base/injected_defects.h"
 #include "base/time_util.h"
 #include "crypto/identity.h"
-#include "directory/delay_excess.h"
 #include "roamlink/environment.h"
 #include "roamlink/error.h"
 #include "roamlink/status.h"
@@ -42,7 +42,7 @@ struct LinkReachability {
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
   Duration queueing_delay{};
   TimePoint sample_send_time = kDistantPast;  ///< Of the request that measured `queueing_delay`.
-  DelayExcess delay_excess;                   ///< Over the relays that answer. Raises no event.
+  LinkDelays delays;  ///< Of the last round trip to a relay. Raises no event.
   /// When a relay was last found to have lost the binding, as in a restart.
   TimePoint rebind_time = kDistantPast;
 };
@@ -108,6 +108,8 @@ class DirectoryClient {
   void poll_relay(LinkId link, TimePoint now);
   /// The local clock has gained or lost an unknown time before `now`.
   void handle_clock_discontinuity(TimePoint now);
+  /// Returns the clock that the round trips to the relays feed.
+  [[nodiscard]] DeviceClock& get_clock() const;
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
   /// Lets the home relays forward the media that is addressed to `connection`, on every link.
   void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);

@@ -22,6 +22,7 @@ class DirectoryContext {
   [[nodiscard]] DatagramSink& get_sink() const { return sink_; }
   [[nodiscard]] RandomSource& get_random() const { return random_; }
   [[nodiscard]] StateCache& get_cache() const { return cache_; }
+  [[nodiscard]] DeviceClock& get_clock() { return clock_; }
   [[nodiscard]] DropCounters& get_drop_counters() const { return drop_counters_; }
 
   /// Returns the certificate if it is that of an unrevoked device of the fleet, else counts a drop.
@@ -48,6 +49,7 @@ class DirectoryContext {
   std::function<const PoolMap&()> get_pool_map_;
   /// The hashes of the last certificates whose signature was valid, oldest first.
   std::vector<Digest> verified_digests_;
+  DeviceClock clock_;
   std::deque<DirectoryEvent> events_;
 };
 

@@ -190,7 +190,8 @@ void LinkBindings::restart_bindings(TimePoint now) {
   reachability_.server_rtt.reset();
   reachability_.min_server_rtt = reachability_.sustained_server_rtt = {};
   sustained_rtt_ = {};
-  reachability_.delay_excess = {};
+  reachability_.delays = {};
+  clock_route_ = pool_.next_clock_route++;
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
   fill_slots(now);
@@ -322,10 +323,6 @@ void LinkBindings::refresh_bindings(TimePoint now) {
   }
 }
 
-void LinkBindings::handle_clock_discontinuity(TimePoint now) {
-  for (Slot& slot : slots_) slot.state.handle_clock_discontinuity(now);
-}
-
 void LinkBindings::poll_relay(TimePoint now) {
   if (slots_.empty() || is_isolated()) return;
   const auto get_rank = [this](const Slot& slot) {
@@ -378,6 +375,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   const std::optional<BindingState::Request> request = state.handle_response(response, now);
   if (!request) return false;
   const Duration rtt = now - request->send_time;
+  sample_clock(slot, response, request->send_time, now);
   reachability_.queueing_delay = rtt - state.get_min_rtt();
   reachability_.sample_send_time = request->send_time;
   HomeRelay& relay = *pool_.find_relay(slot.binding.server);
@@ -450,6 +448,16 @@ void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& respons
   update_reachability();
 }
 
+void LinkBindings::sample_clock(Slot& slot, const BindResponse& response, TimePoint send_time,
+                                TimePoint now) {
+  if (response.status == BindStatus::kChallenge) return;
+  const std::optional<LinkDelays> delays = context_.get_clock().add_sample(
+      slot.binding.server, clock_route_, send_time, response.time, now);
+  if (!delays) return;
+  reachability_.delays = *delays;
+  slot.state.set_sustained_rtt(delays->sustained_rtt);
+}
+
 void LinkBindings::update_sustained_rtt(Duration rtt, TimePoint now) {
   sustained_rtt_.add_sample(rtt, now);
   Duration& reported_rtt = reachability_.sustained_server_rtt;
@@ -469,17 +477,13 @@ void LinkBindings::update_delays() {
   reachability_.server_rtt = nearest.state.get_smoothed_rtt();
   reachability_.min_server_rtt = nearest.state.get_min_rtt();
   using ExtraDelay = decltype(RelayBinding::extra_delay);
-  std::optional<DelayExcess> link_excess;
   for (Slot& slot : slots_) {
     if (!slot.state.is_answering()) continue;
-    if (const std::optional<DelayExcess>& excess = slot.state.get_delay_excess())
-      link_excess = merge_delay_excess(*excess, link_excess.value_or(*excess));
     const Duration extra_delay = (slot.state.get_min_rtt() - nearest.state.get_min_rtt()) / 2;
     slot.binding.extra_delay =
         std::chrono::floor<ExtraDelay>(std::min<Duration>(extra_delay, ExtraDelay::max()));
     pool_.find_relay(slot.binding.server)->binding = slot.binding;
   }
-  reachability_.delay_excess = link_excess.value_or(DelayExcess{});
 }
 
 void LinkBindings::advance(TimePoint now) {
@@ -544,7 +548,7 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .sustained_server_rtt = reachability_.sustained_server_rtt,
                            .queueing_delay = reachability_.queueing_delay,
                            .sample_send_time = reachability_.sample_send_time,
-                           .delay_excess = reachability_.delay_excess,
+                           .delays = reachability_.delays,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
     if (!is_advertised(slot)) continue;

@@ -33,6 +33,7 @@ struct PoolAccess {
   std::vector<HomeRelay> relays;
   /// Shared, so that a relay can order the requests of a link across a change of network.
   std::uint32_t next_sequence = 0;
+  std::uint64_t next_clock_route = 0;
 
   /// Returns null if `server` is not a home server.
   [[nodiscard]] HomeRelay* find_relay(ServerId server);
@@ -61,7 +62,6 @@ class LinkBindings {
   /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
   /// its NAT mappings have changed.
   void poll_relay(TimePoint now);
-  void handle_clock_discontinuity(TimePoint now);
   /// Sends a last proof to each relay, which then forgets the device's certificate.
   void withdraw_certificate();
 
@@ -129,6 +129,8 @@ class LinkBindings {
   void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
                            Duration rtt, TimePoint now);
   void handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now);
+  /// Gives the device clock the time in `response`, which answers a request from `send_time`.
+  void sample_clock(Slot& slot, const BindResponse& response, TimePoint send_time, TimePoint now);
   void update_sustained_rtt(Duration rtt, TimePoint now);
   void update_delays();
   void update_reachability();
@@ -146,6 +148,7 @@ class LinkBindings {
   TimePoint probe_time_ = kDistantPast;
   unsigned probe_count_ = 0;
 
+  std::uint64_t clock_route_ = 0;  ///< Identifies the link on its current network.
   MappingLifetime mapping_lifetime_;
   SustainedRtt sustained_rtt_;
   TimePoint burst_time_;

@@ -123,9 +123,9 @@ void RelayClient::poll_relay(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
 }
 
-void RelayClient::handle_clock_discontinuity(TimePoint now) {
+void RelayClient::refresh_all_bindings(TimePoint now) {
   for (const auto& bindings : links_) {
-    if (bindings) bindings->handle_clock_discontinuity(now);
+    if (bindings) bindings->refresh_bindings(now);
   }
 }
 

@@ -32,7 +32,7 @@ class RelayClient {
   [[nodiscard]] Duration get_keepalive_interval() const;
   void refresh_bindings(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
-  void handle_clock_discontinuity(TimePoint now);
+  void refresh_all_bindings(TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
   /// Returns whether some relay answered the last request that it was sent on `link`.
   [[nodiscard]] bool has_answering_relay(LinkId link) const;

@@ -7,7 +7,6 @@ namespace roamlink {
 namespace {
 
 using std::chrono::milliseconds;
-using AgeUnits = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 
 constexpr std::size_t kServerTimeSize = 6;
 // The year 2109. A later time could overflow the sums and differences of offsets.
@@ -56,7 +55,6 @@ void encode_clock_report(const ClockReport& report, ByteWriter& writer) {
     write_duration<TimestampTicks>(reading.likely_width, writer);
     write_duration<milliseconds>(reading.max_decrease, writer);
     write_duration<milliseconds>(reading.max_increase, writer);
-    write_duration<AgeUnits>(reading.age, writer);
   }
 }
 
@@ -69,8 +67,7 @@ ClockReport decode_clock_report(ByteReader& reader) {
                       .timestamp = reader.read<std::uint32_t>(kReadingTimestampBits / 8),
                       .likely_width = read_duration<TimestampTicks>(reader),
                       .max_decrease = read_duration<milliseconds>(reader),
-                      .max_increase = read_duration<milliseconds>(reader),
-                      .age = read_duration<AgeUnits>(reader)});
+                      .max_increase = read_duration<milliseconds>(reader)});
   }
   return report;
 }

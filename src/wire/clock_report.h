@@ -49,7 +49,6 @@ struct ClockReading {
   /// By how much the proven range extends below and above the likely one.
   Duration max_decrease{};
   Duration max_increase{};
-  Duration age{};  ///< Of the latest measurement.
 
   friend bool operator==(const ClockReading&, const ClockReading&) = default;
 };
@@ -58,7 +57,7 @@ using ClockReport = absl::InlinedVector<ClockReading, 1>;
 
 /// Returns an upper bound of the encoded size of a report with `reading_count` readings.
 [[nodiscard]] constexpr std::size_t estimate_clock_report_size(std::size_t reading_count) {
-  return 1 + 24 * reading_count;
+  return 1 + 18 * reading_count;
 }
 /// Precondition: `report` has at most `kMaxClockReadingCount` readings.
 void encode_clock_report(const ClockReport& report, ByteWriter& writer);

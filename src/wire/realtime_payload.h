@@ -111,9 +111,9 @@ struct RealtimePayload {
   /// One more than the number of the first packet after the latest discontinuity of the sender's
   /// clock. 0 if there was none, or if the receiver has answered a packet that announced it.
   std::uint64_t clock_epoch = 0;
-  /// Only with `responses`: the most that the latest round trip from `sender_link` to a relay was
-  /// queued on its way out, in whole milliseconds up to 65,535.
-  Duration uplink_queue{};
+  /// Only with `responses`: by how much the latest round trip from `sender_link` to a relay may have
+  /// been slower on its way out, in whole milliseconds up to 65,535.
+  Duration uplink_excess{};
   ClockReport clock_report;  ///< Empty if absent.
 
   std::optional<ChallengeToken> challenge;
@@ -126,7 +126,7 @@ struct RealtimePayload {
 };
 
 /// Returns an upper bound of the encoded size of `payload`, which also holds if `clock_epoch` and
-/// `uplink_queue` are set later.
+/// `uplink_excess` are set later.
 [[nodiscard]] std::size_t estimate_encoded_size(const RealtimePayload& payload);
 /// Returns an upper bound of the bytes that a frame of `payload_size` bytes adds to a payload.
 [[nodiscard]] constexpr std::size_t estimate_frame_size(std::size_t payload_size) {

@@ -165,7 +165,7 @@ class CallModel {
   [[nodiscard]] RouteBaseline get_baseline() const {
     RouteBaseline baseline{
         .route = speaker.link_route << 32 | listener.link_route,
-        .max_inbound_excess = speaker.delays.max_uplink_queue + listener.delays.max_downlink_queue};
+        .max_inbound_excess = speaker.delays.max_uplink_excess + listener.delays.max_downlink_excess, .is_relayed = !is_direct};
     if (speaker.lowest_rtt != Duration::max() && listener.lowest_rtt != Duration::max()) {
       baseline.max_base_delay = (std::max(speaker.lowest_rtt, speaker.delays.sustained_rtt) +
                                  std::max(listener.lowest_rtt, listener.delays.sustained_rtt)) /
@@ -181,7 +181,7 @@ class CallModel {
     const Duration rtt = delay + draw_delay(listener, speaker);
     const TimePoint speaker_time = speaker.read_clock(time_ - delay);
     const PeerTime send_time =
-        clock.record_inbound(PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now);
+        clock.record_inbound(PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now, get_baseline().route);
     const bool has_answer = time_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s);
     const std::uint32_t revision = speaker.clock.get_revision();
     if (std::exchange(revision_, revision) != revision ||

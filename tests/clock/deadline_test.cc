@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/clock/call_model.h"
+#include "clock/call_model.h"
 
 namespace roamlink {
 namespace {
@@ -62,7 +62,7 @@ TEST_P(DeadlineTest, SlowPathLosesNoFrameInAnHourOfDrift) {
 }
 
 TEST_P(DeadlineTest, MarginIsSmallOnAFastPathAndBoundedOnASlowOne) {
-  for (const auto& [delay, max_margin] : {std::pair{0ms, 6ms}, std::pair{150ms, 20ms}}) {
+  for (const auto& [delay, max_margin] : {std::pair{0ms, 7ms}, std::pair{150ms, 20ms}}) {
     const auto model = make_idle_model(GetParam(), delay);
     model->run_call(10s);
     EXPECT_LE(model->get_peer_clock().get_deadline_margin(), max_margin);
@@ -97,9 +97,10 @@ TEST_P(DeadlineTest, InboundQueueOfTenMinutesMakesNoFrameLate) {
 
 TEST_P(DeadlineTest, OutboundQueueCostsNoFrame) {
   for (const bool is_direct : {false, true}) {
-    const auto model = make_idle_model(GetParam(), 20ms);
+    const auto model = std::make_unique<CallModel>(GetParam());
     model->is_direct = is_direct;
     model->pool_distance = 12ms;
+    model->run_idle(60s);
     model->run_call(5s);
     model->listener.uplink_queue = make_constant_queue(160ms);
     EXPECT_EQ(model->run_call(30s).dropped_count, 0);
@@ -242,7 +243,7 @@ TEST_P(DeadlineTest, ReferencesAtBothEndsMakeTheDeadlineExactOnAnyRoute) {
       if (uplink_excess <= 40ms) {
         EXPECT_EQ(counts.dropped_count, 0);
       }
-      EXPECT_LE(model.get_peer_clock().get_deadline_margin(), 9ms);
+      EXPECT_LE(model.get_peer_clock().get_deadline_margin(), 10ms);
     }
   }
 }

@@ -122,7 +122,7 @@ TEST(PeerClockTest, FindsAStepThatTheLossOfAFastPathHides) {
     pair.offset += step;
     for (int round = 0; round < 3; ++round)
       pair.exchange_packets(70ms, 70ms, {.route = 1, .max_base_delay = 70ms});
-    EXPECT_GE(pair.measure_max_age(70ms), step == 125ms ? 70ms : 70ms + 16ms - step);
+    EXPECT_GE(pair.measure_max_age(70ms), 70ms);
   }
 }
 

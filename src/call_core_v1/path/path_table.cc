@@ -77,10 +77,11 @@ bool is_detour(const Path& path, ServerId relay) {
 RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
   const bool has_same_links = arrival_links_ == std::pair(path.local->get_id(), path.remote->link);
   RouteBaseline baseline{.route = to_underlying(path.id),
-                         .max_inbound_excess = inbound_queue_,
+                         .max_inbound_excess = inbound_excess_,
                          .is_mixed = !has_same_links ||
                                      path.is_relayed() != arrival_relay_.has_value() ||
-                                     (arrival_relay_ && is_detour(path, *arrival_relay_))};
+                                     (arrival_relay_ && is_detour(path, *arrival_relay_)),
+ .is_relayed = path.is_relayed()};
   const std::optional<Duration> pool_delay = path.estimate.get_pool_delay();
   if (!pool_delay) return baseline;
   baseline.max_base_delay = *pool_delay;

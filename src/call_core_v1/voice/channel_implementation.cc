@@ -22,6 +22,13 @@ constexpr Duration kHoldReportDelay = 700ms;
 constexpr Duration kClockReviewInterval = 300ms;
 constexpr std::uint8_t kClockReviewCount = 4;
 
+/// Returns a value that is equal for packets that came over the same links and relay.
+std::uint64_t make_route_key(const IncomingPacket& packet, LinkId sender_link) {
+  const std::uint64_t relay = packet.relay ? std::uint64_t{to_underlying(*packet.relay)} + 1 : 0;
+  return (relay * kMaxLinkCount + to_underlying(packet.link.get_id())) * kMaxLinkCount +
+         to_underlying(sender_link);
+}
+
 }  // namespace
 
 Channel::Implementation::Implementation(const PathContext& context, DeviceId peer,
@@ -53,18 +60,18 @@ void Channel::Implementation::handle_clock_discontinuity(TimePoint now) {
   restart_clock_review(now);
 }
 
-PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, LinkId link,
+PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, const IncomingPacket& packet,
                                                 TimePoint arrival_time) {
   PeerClock& clock = paths_.get_clock();
-  const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time);
+  const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time, make_route_key(packet, payload.sender_link));
   if (!payload.clock_report.empty()) clock.record_report(payload.clock_report);
   if (payload.requests_clock_report) paths_.get_sender().request_clock_report();
-  auto& uplink_queue = peer_uplink_queues_.at(to_underlying(payload.sender_link));
+  auto& uplink_excess = peer_uplink_excess_.at(to_underlying(payload.sender_link));
   if (!payload.responses.empty())
-    uplink_queue = std::chrono::floor<std::chrono::milliseconds>(payload.uplink_queue);
+    uplink_excess = std::chrono::floor<std::chrono::milliseconds>(payload.uplink_excess);
   if (!payload.responses.empty() || payload.feedback) {
-    paths_.set_inbound_queue(uplink_queue +
-                             context_.directory.get_reachability(link).delays.max_downlink_queue);
+    paths_.set_inbound_excess(uplink_excess +
+                             context_.directory.get_reachability(packet.link.get_id()).delays.max_downlink_excess);
   }
   return send_time;
 }
@@ -173,7 +180,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   }
   // Its timestamp precedes a discontinuity, so the packet counts as lost.
   if (packet.content.packet_number + 1 < peer_clock_epoch_) return PacketResult::kAccepted;
-  const PeerTime send_time = record_timing(*payload, link.get_id(), arrival_time);
+  const PeerTime send_time = record_timing(*payload, packet, arrival_time);
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {

@@ -54,7 +54,7 @@ class Channel::Implementation final : private FileChannel::Owner {
   [[nodiscard]] bool is_talking() const;
   void announce_calls(TimePoint now);
   /// Gives the clock what `payload` says about time, and returns when the peer sent it.
-  PeerTime record_timing(const RealtimePayload& payload, LinkId link, TimePoint arrival_time);
+  PeerTime record_timing(const RealtimePayload& payload, const IncomingPacket& packet, TimePoint arrival_time);
   void restart_clock_review(TimePoint time);
   /// Challenges the active path if only the clock offset's margin makes a selected path too slow.
   void review_clock_margin(TimePoint now);
@@ -71,8 +71,8 @@ class Channel::Implementation final : private FileChannel::Owner {
   TimePoint voice_end_time_ = kDistantPast;
   std::uint8_t clock_review_count_ = 0;
   TimePoint clock_review_time_;
-  /// The last `RealtimePayload::uplink_queue` of each link of the peer.
-  std::array<std::chrono::duration<std::uint16_t, std::milli>, kMaxLinkCount> peer_uplink_queues_{};
+  /// The last `RealtimePayload::uplink_excess` of each link of the peer.
+  std::array<std::chrono::duration<std::uint16_t, std::milli>, kMaxLinkCount> peer_uplink_excess_{};
   std::uint64_t peer_clock_epoch_ = 0;  ///< The highest `RealtimePayload::clock_epoch` received.
   PacketProtector protector_;
   PathManager paths_;
