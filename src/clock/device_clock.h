@@ -21,9 +21,6 @@ struct LinkDelays {
   Duration max_uplink_excess{};
   Duration max_downlink_excess{};
 };
-  Duration min_downlink_queue{};
-  Duration max_downlink_queue{};
-};
 
 /// The offsets from a device's monotonic clock to the clocks that its peers may know too: those of
 /// its home servers, the pool's common time if the servers state error bounds, and a time reference.

@@ -25,9 +25,18 @@ OffsetRange OffsetFilter::Route::get_likely_range() const {
   return {bounds->lower + delay, bounds->upper - delay};
 }
 
+bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount; }
+
+void OffsetFilter::Route::limit_idle_delay(const OffsetRange& likely) {
+  // A route that has had a queue in every round trip is faster in the other direction. That delay
+  // is kept, because the faster routes may be gone, and their ranges then widen.
+  const Duration max_delay = std::min(likely.upper - bounds->lower, bounds->upper - likely.lower);
+  if (max_delay + kAsymmetryMargin < idle_delay) idle_delay = std::max(max_delay, Duration{});
+}
+
 bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
   const Duration midpoint = trip_bounds.get_midpoint();
-  return !is_mixed && confirmation_count >= kMinConfirmationCount &&
+  return !is_mixed && is_confirmed() &&
          std::chrono::abs(trip_bounds.get_width() - min_rtt) <= kRttJitter &&
          !idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter});
 }
@@ -62,6 +71,7 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_time = std::min(slowdown_time, now);
   if (now - slowdown_time < kMinSlowdownDuration) return;
   sustained_delay = slowdown_delay;
+  bounds.reset();  // They belong to the former base delay.
   slowdown_time = kNever;
 }
 
@@ -72,7 +82,10 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   Route& route = ensure_route(baseline);
   const bool is_step =
       estimate_ && (!estimate_->proven.overlaps(bounds) || route.shows_step(bounds));
-  if (is_step) discard_bounds();
+  if (is_step) {
+    discard_bounds();
+    route.idle_delay = route.min_rtt / 2;  // The step may have passed for a queue.
+  }
   route.sample_time = now;
   route.inbound_route = inbound_route;
   route.max_base_delay = baseline.max_base_delay;
@@ -86,8 +99,11 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   std::ranges::sort(routes_, {}, [](const Route& each) {
     return std::tuple(each.is_mixed, each.min_rtt, each.key);
   });
-  update_likely_range();
-  const Route& sorted_route = ensure_route(baseline);
+  Route& sorted_route = ensure_route(baseline);
+  const auto faster_routes = std::span(routes_).first(&sorted_route - routes_.data());
+  if (std::ranges::any_of(faster_routes, &Route::is_confirmed))
+    sorted_route.limit_idle_delay(compute_likely_range(faster_routes));
+  estimate_->likely = compute_likely_range(routes_);
   return {is_step, sorted_route.get_base_delay(), sorted_route.sustained_delay};
 }
 
@@ -105,7 +121,7 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
   for (Route& route : routes_) {
     if (route.bounds && route.inbound_route == inbound_route) apply_bound(*route.bounds);
   }
-  if (decrease > Duration{}) update_likely_range();
+  if (decrease > Duration{}) estimate_->likely = compute_likely_range(routes_);
   return decrease > kDelayJitter ? BoundResult::kFaster : BoundResult::kConsistent;
 }
 
@@ -149,19 +165,19 @@ OffsetFilter::Route& OffsetFilter::ensure_route(const RouteBaseline& baseline) {
   return routes_.emplace_back(Route{.key = baseline.route, .is_mixed = baseline.is_mixed});
 }
 
-void OffsetFilter::update_likely_range() {
+OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) const {
   OffsetRange likely = estimate_->proven;
-  for (Route& route : routes_) {
+  bool is_confirmed = false;
+  for (const Route& route : routes) {
     if (!route.bounds) continue;
-    // A route that has had a queue in every round trip is faster in the other direction. That delay
-    // is kept, because the faster routes may be gone, and their ranges then widen.
-    const Duration max_delay =
-        std::min(likely.upper - route.bounds->lower, route.bounds->upper - likely.lower);
-    if (max_delay + kAsymmetryMargin < route.idle_delay)
-      route.idle_delay = std::max(max_delay, Duration{});
-    likely = likely.narrow_to(route.get_likely_range());
+    const OffsetRange range = estimate_->proven.narrow_to(route.get_likely_range());
+    // Either side of a disagreement may have met a queue, until the faster one has recurred.
+    likely = is_confirmed || route.is_mixed || likely.overlaps(range)
+                 ? likely.narrow_to(range)
+                 : OffsetRange{std::min(likely.lower, range.upper), std::max(likely.upper, range.lower)};
+    is_confirmed |= route.is_confirmed();
   }
-  estimate_->likely = likely;
+  return likely;
 }
 
 }  // namespace roamlink

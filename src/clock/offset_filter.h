@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "clock/offset_range.h"
@@ -88,6 +89,9 @@ class OffsetFilter {
     [[nodiscard]] OffsetRange get_likely_range() const;
     /// Returns whether `trip_bounds` has this route's idle RTT, but not its offset.
     [[nodiscard]] bool shows_step(const OffsetRange& trip_bounds) const;
+    [[nodiscard]] bool is_confirmed() const;
+    /// `likely` is the range of the faster routes.
+    void limit_idle_delay(const OffsetRange& likely);
     void update_min_rtt(const OffsetRange& trip_bounds);
     /// `likely` is the filter's range before the round trip.
     void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,
@@ -97,9 +101,9 @@ class OffsetFilter {
   void apply_drift(TimePoint now);
   Route& ensure_route(const RouteBaseline& baseline);
   /// Precondition: `estimate_` has a value.
-  void update_likely_range();
+  [[nodiscard]] OffsetRange compute_likely_range(std::span<const Route> routes) const;
 
-  std::vector<Route> routes_;
+  std::vector<Route> routes_;  ///< By precedence.
   std::optional<OffsetEstimate> estimate_;
   TimePoint update_time_{};  ///< The time for which all stored ranges hold.
   DriftRange drift_;
