@@ -223,7 +223,7 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   if ((is_report_due || outcome == Outcome::kBound) && observe_address_) {
     observe_address_(binding.get_address());
   }
-  response.timestamp = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
+  response.time = {now.time_since_epoch() + wall_clock_offset_, max_wall_clock_error_};
   response.status =
       store_certificate(request) ? BindStatus::kProven : BindStatus::kProvenWithoutCertificate;
   // The process that stops may have run on a copy of an online device's identity.

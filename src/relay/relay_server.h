@@ -44,6 +44,12 @@ class RelayServer {
   /// Applies the revocations of `pool_map`. If its servers differ, every bound device is asked for
   /// a proof, whose answer tells it the new epoch.
   void set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoint now);
+  /// Sets what to add to `now` for the time since the Unix epoch, and the bound of that time's
+  /// error, if it is known. Devices compare the clocks of different servers only with such a bound.
+  void set_wall_clock(Duration offset, std::optional<Duration> max_error) {
+    wall_clock_offset_ = offset;
+    max_wall_clock_error_ = max_error;
+  }
   /// Asks the devices at `addresses`, which were bound before a restart, to bind again.
   void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
@@ -104,6 +110,8 @@ class RelayServer {
   BindingTable bindings_;
   HoldQueue hold_queue_;
   SendQueue send_queue_;
+  Duration wall_clock_offset_{};
+  std::optional<Duration> max_wall_clock_error_;
   TimePoint sweep_time_ = kNever;
   RelayStats stats_;
   DatagramBuffer buffer_{};

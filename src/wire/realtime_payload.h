@@ -16,6 +16,8 @@ namespace roamlink {
 
 /// With the largest headers, a payload of this size fits an MTU of 1,124 bytes.
 inline constexpr std::size_t kMaxRealtimePayloadSize = 1024;
+/// Likewise, for an MTU of 576 bytes.
+inline constexpr std::size_t kMinMtuPayloadSize = 476;
 /// The sender's link and the timestamp.
 inline constexpr std::size_t kRealtimePrefixSize = 3;
 inline constexpr unsigned kFrameSequenceBits = 16;

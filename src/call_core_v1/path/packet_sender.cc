@@ -1,8 +1,9 @@
 #include "path/packet_sender.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "path/clock_offset.h"
+#include "clock/peer_clock.h"
 #include "wire/peer_datagram.h"
 
 namespace roamlink {
@@ -12,6 +13,8 @@ namespace {
 // and otherwise one per renewal interval.
 constexpr Duration kVoiceControlSpacing = 500ms;
 constexpr Duration kSilentControlSpacing = 4s;
+// The peer does not know that its report is outdated, and so cannot ask again for a lost one.
+constexpr std::uint8_t kClockReportCopyCount = 2;
 
 TrafficClass classify_payload(const RealtimePayload& payload) {
   if (!payload.frames.empty()) return TrafficClass::kVoice;
@@ -77,10 +80,26 @@ void PacketSender::record_answer(TimePoint send_time) {
 void PacketSender::stamp_payload(const SupervisedLink& link, RealtimePayload& payload,
                                  TimePoint now) const {
   payload.sender_link = link.get_id();
-  payload.timestamp = ClockOffset::make_timestamp(now);
+  payload.timestamp = PeerClock::make_timestamp(now);
   payload.clock_epoch = clock_epoch_;
-  payload.link_excess =
-      payload.responses.empty() ? std::nullopt : context_.links.get_sender_excess(link, now);
+  payload.clock_report.clear();
+  payload.uplink_excess =
+      payload.responses.empty()
+          ? Duration{}
+          : context_.directory.get_reachability(link.get_id()).delays.max_uplink_excess;
+}
+
+void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) {
+  const DeviceClock& clock = context_.directory.get_clock();
+  if (std::exchange(clock_revision_, clock.get_revision()) != clock.get_revision())
+    clock_report_count_ = kClockReportCopyCount;
+  if (clock_report_count_ == 0) return;
+  payload.clock_report = clock.make_report(now);
+  if (estimate_encoded_size(payload) <= kMinMtuPayloadSize) {
+    --clock_report_count_;
+  } else {
+    payload.clock_report.clear();
+  }
 }
 
 void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint now) {
@@ -117,6 +136,7 @@ std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePay
   // An urgent challenge is answered several times.
   if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
   stamp_payload(*path.local, payload, now);
+  attach_clock_report(payload, now);
   Packet packet(payload);
   return send_on_path(path, packet, now);
 }

@@ -33,8 +33,8 @@ struct PathContext {
 [[nodiscard]] std::size_t get_packet_overhead(const Path& path, PacketSpace space);
 
 /// Seals and sends the packets of one connection. All media passes one check of its lease here.
-/// The methods that take a RealtimePayload set its `sender_link`, `timestamp`, `clock_epoch` and
-/// `link_excess`.
+/// The methods that take a RealtimePayload set its `sender_link`, `timestamp`, `clock_epoch`,
+/// `uplink_excess` and `clock_report`.
 class PacketSender {
  public:
   PacketSender(const PathContext& context, DeviceId peer, PacketProtector& protector)
@@ -56,6 +56,8 @@ class PacketSender {
   /// Tells the peer that the local clock had a discontinuity at `now`, in every packet until one is
   /// answered.
   void announce_clock_epoch(TimePoint now);
+  /// Adds the clock report to the next packet that has room for it.
+  void request_clock_report() { clock_report_count_ = std::max<std::uint8_t>(clock_report_count_, 1); }
   /// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time);
   /// Records that the answer to a packet on `path` took `rtt`.
@@ -98,6 +100,7 @@ class PacketSender {
 
   /// Sets the fields of `payload` that describe `link` and the local clock.
   void stamp_payload(const SupervisedLink& link, RealtimePayload& payload, TimePoint now) const;
+  void attach_clock_report(RealtimePayload& payload, TimePoint now);
   /// Records media of `traffic_class` in the lease of `path`. Returns false if it has none.
   [[nodiscard]] bool admit_media(Path& path, TrafficClass traffic_class, TimePoint now) const;
   [[nodiscard]] FanOutSender::Destination make_destination(Path& path, Duration age, TimePoint now);
@@ -112,6 +115,8 @@ class PacketSender {
   TimePoint control_time_ = kDistantPast;    ///< Of the last control packet in an overload.
   std::uint64_t clock_epoch_ = 0;            ///< 0 once the peer has answered a packet with it.
   TimePoint clock_epoch_time_ = kDistantPast;
+  std::uint32_t clock_revision_ = 0;  ///< Of the device clock, at the last packet.
+  std::uint8_t clock_report_count_ = 0;  ///< The packets that are still to carry a report.
   Duration delay_limit_{};
   bool has_voice_ = false;
   HomeOrder home_order_{0, 1, 2};

@@ -17,7 +17,7 @@ class ReplySender {
  public:
   /// References must outlive this object.
   ReplySender(PathTable& table, const PathSelector& selector, ChallengeTracker& challenges,
-              StateAnnouncer& announcer, PacketSender& sender, const ClockOffset& clock)
+              StateAnnouncer& announcer, PacketSender& sender, const PeerClock& clock)
       : table_(table),
         selector_(selector),
         challenges_(challenges),
@@ -57,7 +57,7 @@ class ReplySender {
   ChallengeTracker& challenges_;
   StateAnnouncer& announcer_;
   PacketSender& sender_;
-  const ClockOffset& clock_;
+  const PeerClock& clock_;
   std::uint8_t return_count_ = 0;
   TimePoint return_challenge_time_ = kDistantPast;  ///< Of the last one through a relay.
   TimePoint clock_challenge_time_ = kDistantPast;   ///< Of the last one for the clock offset.

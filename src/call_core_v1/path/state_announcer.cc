@@ -21,8 +21,6 @@ constexpr Duration kSilentRetryInterval = 800ms;
 constexpr Duration kMaxRetryInterval = 2s;
 // With no session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
-// With the largest headers, a payload of this size fits an MTU of 576 bytes.
-constexpr std::size_t kMinMtuPayloadSize = 476;
 
 /// Returns the links of `set` that have relay bindings.
 std::bitset<kMaxLinkCount> get_bound_links(const CandidateSet& set) {
