@@ -25,7 +25,7 @@ constexpr std::uint8_t kClockReviewCount = 4;
 /// Returns a value that is equal for packets that came over the same links and relay.
 std::uint64_t make_route_key(const IncomingPacket& packet, LinkId sender_link) {
   const std::uint64_t relay = packet.relay ? std::uint64_t{to_underlying(*packet.relay)} + 1 : 0;
-  return (relay * kMaxLinkCount + to_underlying(packet.link.get_id())) * kMaxLinkCount +
+  return (relay * kMaxLinkCount + to_underlying(packet.link)) * kMaxLinkCount +
          to_underlying(sender_link);
 }
 
@@ -71,7 +71,7 @@ PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, 
     uplink_excess = std::chrono::floor<std::chrono::milliseconds>(payload.uplink_excess);
   if (!payload.responses.empty() || payload.feedback) {
     paths_.set_inbound_excess(uplink_excess +
-                             context_.directory.get_reachability(packet.link.get_id()).delays.max_downlink_excess);
+                             context_.directory.get_reachability(packet.link).delays.max_downlink_excess);
   }
   return send_time;
 }
