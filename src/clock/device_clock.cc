@@ -51,12 +51,15 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
   }
   if (bounds.get_width() <= 2 * result.base_delay + kDelayJitter)
     server.update_drift({route, now, bounds.get_midpoint()});
-  const auto ignore_jitter = [](Duration excess) { return excess > 2 * kDelayJitter ? excess : 0ms; };
+  const auto get_excess = [](Duration shift) {
+    return std::chrono::floor<LinkAsymmetry::Milliseconds>(
+        shift > kDelayJitter ? std::min<Duration>(2 * shift, LinkAsymmetry::Milliseconds::max()) : 0ms);
+  };
   return LinkDelays{
       .sustained_rtt = 2 * result.sustained_delay,
       .min_downlink_queue = std::max(after.likely.lower - bounds.lower - result.base_delay, {}),
-      .max_uplink_excess = ignore_jitter(2 * (bounds.get_midpoint() - after.likely.lower)),
-      .max_downlink_excess = ignore_jitter(2 * (after.likely.upper - bounds.get_midpoint()))};
+      .asymmetry = {get_excess(bounds.get_midpoint() - after.likely.lower),
+                    get_excess(after.likely.upper - bounds.get_midpoint())}};
 }
 
 bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint now) {

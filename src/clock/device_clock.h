@@ -12,14 +12,15 @@
 
 namespace roamlink {
 
+/// The base delay of a cellular link.
+inline constexpr Duration kUsualLinkDelay = 35ms;
+
 /// What one round trip to a server shows of a link.
 struct LinkDelays {
   /// An RTT above the lowest that both directions have kept for seconds, or 0.
   Duration sustained_rtt{};
   Duration min_downlink_queue{};
-  /// The most by which the queue of each direction exceeded that of the other. 0 for jitter.
-  Duration max_uplink_excess{};
-  Duration max_downlink_excess{};
+  LinkAsymmetry asymmetry;  ///< Without jitter.
 };
 
 /// The offsets from a device's monotonic clock to the clocks that its peers may know too: those of
@@ -71,7 +72,7 @@ class DeviceClock {
 
   struct Server {
     ServerId id{};
-    OffsetFilter filter;
+    OffsetFilter filter{kUsualLinkDelay};
     std::optional<Duration> max_error;
     TimePoint sample_time;
     std::optional<IdleSample> drift_origin;

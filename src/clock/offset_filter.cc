@@ -11,6 +11,8 @@ constexpr std::size_t kMaxRouteCount = 6;
 constexpr Duration kRttJitter = 2 * kDelayJitter;
 // Queues in both directions do not last this long.
 constexpr Duration kMinSlowdownDuration = 10s;
+// Mixed round trips count only if no other is younger. Drift widens a range by 8 ms in this time.
+constexpr Duration kRouteLifetime = 20s;
 // Two round trips with opposite queues of equal length look like a step, so an offset must recur.
 constexpr std::uint8_t kMinConfirmationCount = 2;
 
@@ -20,8 +22,11 @@ Duration OffsetFilter::Route::get_base_delay() const {
   return std::max(std::min({idle_delay, max_base_delay, unexplained_delay}), sustained_delay);
 }
 
-OffsetRange OffsetFilter::Route::get_likely_range() const {
-  const Duration delay = std::min(get_base_delay(), bounds->get_width() / 2);
+OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay) const {
+  // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
+  const Duration doubt = std::min(second_rtt - min_rtt, min_rtt);
+  const Duration credible_delay = std::max({(min_rtt - doubt) / 2, usual_delay, sustained_delay});
+  const Duration delay = std::min({get_base_delay(), credible_delay, bounds->get_width() / 2});
   return {bounds->lower + delay, bounds->upper - delay};
 }
 
@@ -41,12 +46,14 @@ bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
          !idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter});
 }
 
-void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds) {
+void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoint now) {
   const Duration rtt = trip_bounds.get_width();
   if (rtt + kRttJitter < min_rtt) {
     idle_delay = rtt / 2;
     confirmation_count = 0;
   }
+  if (now != min_rtt_time) second_rtt = std::min(second_rtt, std::max(min_rtt, rtt));
+  if (rtt < min_rtt) min_rtt_time = now;
   min_rtt = std::min(min_rtt, rtt);
   idle_delay = std::min(idle_delay, rtt / 2);
   if (rtt > min_rtt + kRttJitter) return;
@@ -75,14 +82,22 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_time = kNever;
 }
 
+bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const {
+  if (!estimate_) return false;
+  const Duration midpoint = bounds.get_midpoint();
+  const bool is_idle = idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
+  const Duration max_error = kAsymmetryMargin + kDelayJitter;
+  return !estimate_->proven.overlaps(bounds) || route.shows_step(bounds) ||
+         (is_idle && !estimate_->likely.overlaps({midpoint - max_error, midpoint + max_error}));
+}
+
 OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
                                                   const RouteBaseline& baseline, TimePoint now,
                                                   std::uint64_t inbound_route) {
   apply_drift(now);
   Route& route = ensure_route(baseline);
-  const bool is_step =
-      estimate_ && (!estimate_->proven.overlaps(bounds) || route.shows_step(bounds));
-  if (is_step) {
+  const bool has_stepped = is_step(route, bounds, baseline.idle_rtt);
+  if (has_stepped) {
     discard_bounds();
     route.idle_delay = route.min_rtt / 2;  // The step may have passed for a queue.
   }
@@ -92,19 +107,20 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   // A queue may have drained since its measurement, so each is subtracted from only one round trip.
   if (std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess)
     route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
-  route.update_min_rtt(bounds);
+  route.update_min_rtt(bounds, now);
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
   std::ranges::sort(routes_, {}, [](const Route& each) {
-    return std::tuple(each.is_mixed, each.min_rtt, each.key);
+    return std::tuple(each.is_mixed, !each.is_confirmed(), each.min_rtt, each.key);
   });
   Route& sorted_route = ensure_route(baseline);
   const auto faster_routes = std::span(routes_).first(&sorted_route - routes_.data());
-  if (std::ranges::any_of(faster_routes, &Route::is_confirmed))
+  if (!faster_routes.empty() && faster_routes.front().is_confirmed() &&
+      faster_routes.front().min_rtt < sorted_route.min_rtt)
     sorted_route.limit_idle_delay(compute_likely_range(faster_routes));
   estimate_->likely = compute_likely_range(routes_);
-  return {is_step, sorted_route.get_base_delay(), sorted_route.sustained_delay};
+  return {has_stepped, sorted_route.get_base_delay(), sorted_route.sustained_delay};
 }
 
 OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uint64_t inbound_route,
@@ -112,16 +128,29 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
   assert(estimate_);
   apply_drift(now);
   if (bound < estimate_->proven.lower) return BoundResult::kDisjoint;
+  const auto route = std::ranges::find_if(routes_, [&](const Route& each) {
+    return each.is_confirmed() && !each.is_mixed && each.inbound_route == inbound_route;
+  });
+  const Duration shift = route != routes_.end() ? route->idle_offset.lower + route->min_rtt / 2 - bound : 0ms;
+  const bool is_shifted = shift > kRttJitter;
+  if (is_shifted) {
+    estimate_->proven.lower -= shift;
+    for (Route& each : routes_) {
+      if (each.bounds) each.bounds->lower -= shift;
+      each.idle_offset.lower -= shift;
+    }
+  }
   Duration decrease{};
   const auto apply_bound = [&](OffsetRange& range) {
     decrease = std::max(decrease, range.upper - bound);
     range.upper = std::clamp(bound, range.lower, range.upper);
   };
   apply_bound(estimate_->proven);
-  for (Route& route : routes_) {
-    if (route.bounds && route.inbound_route == inbound_route) apply_bound(*route.bounds);
+  for (Route& each : routes_) {
+    if (each.bounds && each.inbound_route == inbound_route) apply_bound(*each.bounds);
   }
   if (decrease > Duration{}) estimate_->likely = compute_likely_range(routes_);
+  if (is_shifted) return BoundResult::kShifted;
   return decrease > kDelayJitter ? BoundResult::kFaster : BoundResult::kConsistent;
 }
 
@@ -167,15 +196,17 @@ OffsetFilter::Route& OffsetFilter::ensure_route(const RouteBaseline& baseline) {
 
 OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) const {
   OffsetRange likely = estimate_->proven;
-  bool is_confirmed = false;
+  bool has_recent_route = false;
   for (const Route& route : routes) {
-    if (!route.bounds) continue;
-    const OffsetRange range = estimate_->proven.narrow_to(route.get_likely_range());
-    // Either side of a disagreement may have met a queue, until the faster one has recurred.
-    likely = is_confirmed || route.is_mixed || likely.overlaps(range)
-                 ? likely.narrow_to(range)
-                 : OffsetRange{std::min(likely.lower, range.upper), std::max(likely.upper, range.lower)};
-    is_confirmed |= route.is_confirmed();
+    if (!route.bounds || (route.is_mixed && has_recent_route)) continue;
+    likely = likely.narrow_to(route.get_likely_range(usual_delay_));
+    has_recent_route |= !route.is_mixed && update_time_ - route.sample_time < kRouteLifetime;
+  }
+  // If a faster route disagrees before it is confirmed, either of the two may have met a queue.
+  for (const Route& route : routes) {
+    if (!route.bounds || route.is_mixed || route.min_rtt >= routes.front().min_rtt) continue;
+    const OffsetRange range = estimate_->proven.narrow_to(route.get_likely_range(usual_delay_));
+    likely = {std::min(likely.lower, range.upper), std::max(likely.upper, range.lower)};
   }
   return likely;
 }

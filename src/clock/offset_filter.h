@@ -23,8 +23,8 @@ struct RouteBaseline {
   Duration max_inbound_excess{};
   /// The answer took another route than the request, so the directions may differ by any delay.
   bool is_mixed = false;
-  /// Both directions crossed a server, so the RTT includes both devices' RTTs to their servers.
-  bool is_relayed = false;
+  /// The RTT without queues, if it is known from measurements that met none. Otherwise 0.
+  Duration idle_rtt{};
 };
 
 /// Estimates the offset between two clocks from round trips over several routes.
@@ -44,9 +44,15 @@ class OffsetFilter {
 
   enum class BoundResult : std::uint8_t {
     kConsistent,
-    kFaster,    ///< The packet was faster than its route has been, or a clock has stepped.
+    kFaster,    ///< The packet was faster than all before it, as over a new route.
+    /// It was faster than the confirmed base delay of its route, so the bounds were moved as for a
+    /// step. A standing queue may have drained instead.
+    kShifted,
     kDisjoint,  ///< A clock has stepped. The filter is unchanged.
   };
+
+  /// A base delay above `usual_delay` is in doubt until its RTT recurs.
+  explicit OffsetFilter(Duration usual_delay) : usual_delay_(usual_delay) {}
 
   /// The width of `bounds` is the RTT, and its upper bound comes from a packet over `inbound_route`.
   Result add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline, TimePoint now,
@@ -71,7 +77,10 @@ class OffsetFilter {
     std::uint8_t confirmation_count = 0;  ///< Of `idle_offset`.
     std::optional<OffsetRange> bounds;
     TimePoint sample_time;
+    /// The two lowest RTTs, of different answers.
     Duration min_rtt = Duration::max();
+    Duration second_rtt = Duration::max();
+    TimePoint min_rtt_time;
     /// Half of `min_rtt`, or less if a faster route shows that one direction had a queue.
     Duration idle_delay{};
     Duration max_base_delay{};
@@ -86,18 +95,19 @@ class OffsetFilter {
     Duration slowdown_delay{};
 
     [[nodiscard]] Duration get_base_delay() const;
-    [[nodiscard]] OffsetRange get_likely_range() const;
+    [[nodiscard]] OffsetRange get_likely_range(Duration usual_delay) const;
     /// Returns whether `trip_bounds` has this route's idle RTT, but not its offset.
     [[nodiscard]] bool shows_step(const OffsetRange& trip_bounds) const;
     [[nodiscard]] bool is_confirmed() const;
     /// `likely` is the range of the faster routes.
     void limit_idle_delay(const OffsetRange& likely);
-    void update_min_rtt(const OffsetRange& trip_bounds);
+    void update_min_rtt(const OffsetRange& trip_bounds, TimePoint now);
     /// `likely` is the filter's range before the round trip.
     void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,
                                 TimePoint now);
   };
 
+  [[nodiscard]] bool is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const;
   void apply_drift(TimePoint now);
   Route& ensure_route(const RouteBaseline& baseline);
   /// Precondition: `estimate_` has a value.
@@ -107,6 +117,7 @@ class OffsetFilter {
   std::optional<OffsetEstimate> estimate_;
   TimePoint update_time_{};  ///< The time for which all stored ranges hold.
   DriftRange drift_;
+  Duration usual_delay_;
 };
 
 }  // namespace roamlink

@@ -14,8 +14,8 @@ constexpr Duration kMinRoundTripInterval = 600ms;
 constexpr Duration kReportInterval = 10s;
 // The interval while the offset is in doubt. Devices measure their servers every 4 s.
 constexpr Duration kMinReportInterval = 1s;
-// By then both devices have measured their servers again.
-constexpr Duration kRelayedRttLifetime = 4s;
+// By which two estimates of one offset differ through jitter.
+constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
 }  // namespace
 
@@ -39,10 +39,12 @@ PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::
     filter_.set_initial_bounds({bound - std::max(now - handshake_time_, {}), bound}, now);
   } else if (is_bounded_) {
     const OffsetFilter::BoundResult result = filter_.add_upper_bound(bound, route, now);
-    if (result == OffsetFilter::BoundResult::kFaster) {
+    if (result != OffsetFilter::BoundResult::kConsistent) {
       is_unverified_ = true;
       min_peer_time_ = send_time_;
-    } else if (result == OffsetFilter::BoundResult::kDisjoint) {
+    }
+    if (result == OffsetFilter::BoundResult::kShifted) record_step();
+    if (result == OffsetFilter::BoundResult::kDisjoint) {
       // A queue or a slower path hides a part of the step, so nothing bounds its size.
       filter_.discard_bounds();
       record_step();
@@ -80,13 +82,9 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   const Duration upper = arrival_time_.time_since_epoch() - send_time_.since_origin;
   const Duration lower = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   if (lower > upper) return std::nullopt;
+  if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
   if (filter_.add_round_trip({lower, upper}, baseline, arrival_time_, inbound_route_).is_step)
     record_step();
-  if (baseline.is_relayed && !baseline.is_mixed &&
-      (upper - lower < relayed_rtt_ || arrival_time_ - relayed_rtt_time_ > kRelayedRttLifetime)) {
-    relayed_rtt_ = upper - lower;
-    relayed_rtt_time_ = arrival_time_;
-  }
   round_trip_time_ = arrival_time_;
   is_bounded_ = true;
   is_unverified_ = false;
@@ -96,7 +94,11 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
 
 void PeerClock::handle_peer_discontinuity() {
   filter_.discard_bounds();
-  discard_report();
+  peer_offsets_.clear();
+  report_time_ = kDistantPast;
+  report_send_time_ = {Duration::min()};
+  reference_offset_ = server_offset_ = std::nullopt;
+  distrusts_servers_ = false;
   is_bounded_ = false;
   has_discontinuity_ = true;
 }
@@ -107,21 +109,24 @@ void PeerClock::handle_local_discontinuity(TimePoint now) {
 }
 
 void PeerClock::record_step() {
-  discard_report();
+  discard_peer_reference();
+  report_send_time_ = {Duration::min()};
   distrusts_servers_ = true;
 }
 
-void PeerClock::discard_report() {
-  peer_offsets_.clear();
-  report_time_ = kDistantPast;
-  report_send_time_ = {Duration::min()};
-  reference_offset_ = server_offset_ = std::nullopt;
+void PeerClock::discard_peer_reference() {
+  std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
+    return offset.source == ClockSource::kReference;
+  });
+  reference_offset_.reset();
 }
 
 void PeerClock::update_common_offsets() {
+  const OffsetRange change = DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  const std::optional<OffsetEstimate> previous_offset = std::exchange(server_offset_, std::nullopt);
+  reference_offset_.reset();
   compared_sample_count_ = device_.get_sample_count();
   comparison_time_ = arrival_time_;
-  reference_offset_ = server_offset_ = std::nullopt;
   if (peer_offsets_.empty()) return;
   const OffsetRange drift = DriftRange{}.get_change(arrival_time_ - report_time_);
   absl::InlinedVector<OffsetEstimate, kMaxClockReadingCount> server_offsets;
@@ -144,6 +149,11 @@ void PeerClock::update_common_offsets() {
   }
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
+  if (previous_offset && server_offset_ &&
+      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance)) {
+    needs_restart_ = is_unverified_ = true;
+    distrusts_servers_ = false;
+  }
 }
 
 OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
@@ -152,27 +162,18 @@ OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
       reference_offset_->proven + DriftRange{}.get_change(arrival_time_ - comparison_time_);
   if (proven.overlaps(reference)) return proven.narrow_to(reference);
   device_.record_reference_conflict();
-  std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
-    return offset.source == ClockSource::kReference;
-  });
-  reference_offset_.reset();
+  discard_peer_reference();
   return proven;
 }
 
 OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   if (!server_offset_) return measured;
-  OffsetEstimate server = *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
-  const OffsetRange tolerance{-2 * kDelayJitter, 2 * kDelayJitter};
+  const OffsetEstimate server = *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
   if (measured.likely.get_width() <= 2 * kDelayJitter && server.likely.get_width() <= 2 * kDelayJitter &&
-      server.likely.overlaps(measured.likely + tolerance)) {
+      server.likely.overlaps(measured.likely + kTolerance)) {
     distrusts_servers_ = false;
   }
-  // Base delays that a relayed round trip has beaten include a queue, whose direction is unknown.
-  if (arrival_time_ - relayed_rtt_time_ <= 2 * kRelayedRttLifetime) {
-    const Duration queue = server.proven.get_width() - server.likely.get_width() - relayed_rtt_;
-    if (queue > 2 * kDelayJitter) server.likely = server.likely + OffsetRange{-queue / 2, queue / 2};
-  }
-  if (distrusts_servers_ || !measured.proven.overlaps(server.likely + tolerance) ||
+  if (distrusts_servers_ || !measured.proven.overlaps(server.likely + kTolerance) ||
       !measured.proven.overlaps(server.proven)) {
     return measured;
   }
@@ -199,12 +200,14 @@ Duration PeerClock::get_peer_margin() const {
 }
 
 bool PeerClock::needs_round_trip(Duration slack) const {
-  return is_unverified_ || !is_bounded_ ||
-         (slack < Duration{} && arrival_time_ - round_trip_time_ > kMinRoundTripInterval);
+  if (is_unverified_ || !is_bounded_) return true;
+  const bool is_dropped_for_doubt = slack + max_error_ - kAsymmetryMargin > Duration{};
+  return slack < Duration{} && arrival_time_ - round_trip_time_ >
+                                   (is_dropped_for_doubt ? kMinRoundTripInterval / 3 : kMinRoundTripInterval);
 }
 
 bool PeerClock::needs_report(TimePoint now) const {
-  const bool is_in_doubt = max_error_ > kAsymmetryMargin + kDelayJitter;
+  const bool is_in_doubt = distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
   return now - report_time_ > (is_in_doubt ? kMinReportInterval : kReportInterval);
 }
 

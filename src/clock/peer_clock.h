@@ -67,9 +67,9 @@ class PeerClock {
   [[nodiscard]] bool needs_report(TimePoint now) const;
 
  private:
-  void discard_report();
   /// Distrusts the offsets of both devices, which may not have noticed the step.
   void record_step();
+  void discard_peer_reference();
   /// Compares the offsets of both devices.
   void update_common_offsets();
   /// These narrow the ranges of the connection's own packets.
@@ -79,7 +79,7 @@ class PeerClock {
 
   DeviceClock& device_;
   TimePoint handshake_time_;
-  OffsetFilter filter_;  ///< Of the local time minus the peer's, as are all offsets here.
+  OffsetFilter filter_{2 * kUsualLinkDelay};  ///< Of the local time minus the peer's, as are all offsets here.
 
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;
@@ -100,14 +100,13 @@ class PeerClock {
   Duration max_error_ = kAsymmetryMargin;  ///< By which `offset_` can be too high.
   TimePoint round_trip_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
-  /// The lowest recent RTT through a relay, and its time.
-  Duration relayed_rtt_{};
-  TimePoint relayed_rtt_time_ = kDistantPast;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
   bool is_bounded_ = true;
   /// `server_offset_` has not agreed with the packets since they showed a step.
   bool distrusts_servers_ = false;
+  /// `server_offset_` has jumped, so the next round trip replaces the bounds of earlier packets.
+  bool needs_restart_ = false;
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   /// A packet was faster than all before it, which a step explains as well as a faster route.
   bool is_unverified_ = true;

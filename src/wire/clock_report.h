@@ -34,6 +34,17 @@ struct ServerTime {
 void encode_server_time(const ServerTime& time, ByteWriter& writer);
 [[nodiscard]] ServerTime decode_server_time(ByteReader& reader);
 
+/// The most by which the queue of each direction of a link exceeded that of the other, in the latest
+/// round trip to a relay. Both are positive if the direction of a queue is unknown.
+struct LinkAsymmetry {
+  using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
+
+  Milliseconds max_uplink_excess{};
+  Milliseconds max_downlink_excess{};
+
+  friend bool operator==(const LinkAsymmetry&, const LinkAsymmetry&) = default;
+};
+
 /// A clock that two devices may both know. Each value from `kFirstServer` stands for one server.
 enum class ClockSource : std::uint64_t { kReference, kPool, kFirstServer };
 

@@ -30,7 +30,7 @@ enum Field : unsigned {
   kClosesConnection = 1 << 14,
   kDeadlineMargin = 1 << 15,
   kHasFullSequences = 1 << 16,
-  kUplinkExcess = 1 << 17,
+  kLinkAsymmetry = 1 << 17,
   kClockEpoch = 1 << 18,
   kClockReport = 1 << 19,
   kRequestsClockReport = 1 << 20,
@@ -60,7 +60,7 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{},
                     kDeadlineMargin) |
          select_bit(payload.clock_epoch != 0, kClockEpoch) |
-         select_bit(payload.uplink_excess != Duration{}, kUplinkExcess) |
+         select_bit(payload.link_asymmetry != LinkAsymmetry{}, kLinkAsymmetry) |
          select_bit(!payload.clock_report.empty(), kClockReport) |
          select_bit(payload.requests_clock_report, kRequestsClockReport) |
          select_bit(payload.has_full_sequences, kHasFullSequences) |
@@ -172,7 +172,7 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (payload.has_full_sequences) size += 5 * payload.frames.size();
   if (payload.acknowledgement) size += 10;
   size += 10;
-  if (!payload.responses.empty() || payload.uplink_excess != Duration{}) size += 3;
+  if (!payload.responses.empty() || payload.link_asymmetry != LinkAsymmetry{}) size += 6;
   if (!payload.clock_report.empty()) size += estimate_clock_report_size(payload.clock_report.size());
   size += payload.candidate_set.size() + payload.call_list.size() + 4;
   for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
@@ -197,8 +197,10 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
   }
   if (!payload.candidate_set.empty()) writer.write_sized_bytes(payload.candidate_set);
   if (!payload.call_list.empty()) writer.write_sized_bytes(payload.call_list);
-  if (payload.uplink_excess != Duration{})
-    writer.write_varint(std::min<std::uint64_t>(payload.uplink_excess / milliseconds(1), UINT16_MAX));
+  if (payload.link_asymmetry != LinkAsymmetry{}) {
+    writer.write_varint(payload.link_asymmetry.max_uplink_excess.count());
+    writer.write_varint(payload.link_asymmetry.max_downlink_excess.count());
+  }
   if (payload.clock_epoch != 0) writer.write_varint(payload.clock_epoch);
   if (!payload.clock_report.empty()) encode_clock_report(payload.clock_report, writer);
   for (const VoiceFrame& frame : payload.frames) {
@@ -235,8 +237,10 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   }
   if (has_field(kCandidateSet)) payload->candidate_set = reader.read_sized_bytes(encoded.size());
   if (has_field(kCallList)) payload->call_list = reader.read_sized_bytes(encoded.size());
-  if (has_field(kUplinkExcess))
-    payload->uplink_excess = milliseconds(static_cast<std::uint16_t>(reader.read_varint()));
+  if (has_field(kLinkAsymmetry)) {
+    payload->link_asymmetry = {LinkAsymmetry::Milliseconds(reader.read_varint()),
+                               LinkAsymmetry::Milliseconds(reader.read_varint())};
+  }
   if (has_field(kClockEpoch)) payload->clock_epoch = reader.read_varint();
   if (has_field(kClockReport)) payload->clock_report = decode_clock_report(reader);
   for (int count = std::popcount(mask >> kKnownFieldCount); count > 0; --count) {

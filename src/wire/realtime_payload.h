@@ -113,9 +113,7 @@ struct RealtimePayload {
   /// One more than the number of the first packet after the latest discontinuity of the sender's
   /// clock. 0 if there was none, or if the receiver has answered a packet that announced it.
   std::uint64_t clock_epoch = 0;
-  /// Only with `responses`: by how much the latest round trip from `sender_link` to a relay may have
-  /// been slower on its way out, in whole milliseconds up to 65,535.
-  Duration uplink_excess{};
+  LinkAsymmetry link_asymmetry;  ///< That of `sender_link`. Only with `responses`.
   ClockReport clock_report;  ///< Empty if absent.
 
   std::optional<ChallengeToken> challenge;
@@ -128,7 +126,7 @@ struct RealtimePayload {
 };
 
 /// Returns an upper bound of the encoded size of `payload`, which also holds if `clock_epoch` and
-/// `uplink_excess` are set later.
+/// `link_asymmetry` are set later.
 [[nodiscard]] std::size_t estimate_encoded_size(const RealtimePayload& payload);
 /// Returns an upper bound of the bytes that a frame of `payload_size` bytes adds to a payload.
 [[nodiscard]] constexpr std::size_t estimate_frame_size(std::size_t payload_size) {

@@ -165,7 +165,7 @@ class CallModel {
   [[nodiscard]] RouteBaseline get_baseline() const {
     RouteBaseline baseline{
         .route = speaker.link_route << 32 | listener.link_route,
-        .max_inbound_excess = speaker.delays.max_uplink_excess + listener.delays.max_downlink_excess, .is_relayed = !is_direct};
+        .max_inbound_excess = Duration(speaker.delays.asymmetry.max_uplink_excess) + listener.delays.asymmetry.max_downlink_excess};
     if (speaker.lowest_rtt != Duration::max() && listener.lowest_rtt != Duration::max()) {
       baseline.max_base_delay = (std::max(speaker.lowest_rtt, speaker.delays.sustained_rtt) +
                                  std::max(listener.lowest_rtt, listener.delays.sustained_rtt)) /

@@ -52,7 +52,7 @@ void expect_no_late_frame(CallModel& model, Duration duration = 4s) {
 
 TEST_P(DeadlineTest, SlowPathLosesNoFrameInAnHourOfDrift) {
   for (const std::int64_t drift_ppm : kDriftsPpm) {
-    const auto model = make_idle_model(GetParam(), 41ms, drift_ppm);
+    const auto model = make_idle_model(GetParam(), 40ms, drift_ppm);
     model->run_call(1s);
     const FrameCounts counts = model->run_call(1h);
     EXPECT_EQ(counts.dropped_count, 0) << drift_ppm;

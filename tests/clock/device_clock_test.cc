@@ -68,9 +68,9 @@ TEST(DeviceClockTest, DividesAQueueBetweenTheDirections) {
   ServerProbe probe;
   probe.exchange_packets(25ms, 25ms);
   const LinkDelays delays = probe.exchange_packets(105ms, 55ms);
-  expect_near(delays.max_uplink_excess, 50ms, 1ms);
+  expect_near(delays.asymmetry.max_uplink_excess, 50ms, 1ms);
   expect_near(delays.min_downlink_queue, 30ms, 1ms);
-  expect_near(delays.max_downlink_excess, 0ms, 1ms);
+  expect_near(delays.asymmetry.max_downlink_excess, 0ms, 1ms);
 }
 
 TEST(DeviceClockTest, QueueHasNoKnownDirectionAfterAStepOrASuspend) {
@@ -80,8 +80,8 @@ TEST(DeviceClockTest, QueueHasNoKnownDirectionAfterAStepOrASuspend) {
     probe.offset += is_suspend ? 100ms : 9s;
     if (is_suspend) probe.clock.handle_discontinuity(probe.now);
     const LinkDelays delays = probe.exchange_packets(25ms, 125ms);
-    expect_near(delays.max_uplink_excess, 100ms, 1ms);
-    expect_near(delays.max_downlink_excess, 100ms, 1ms);
+    expect_near(delays.asymmetry.max_uplink_excess, 100ms, 1ms);
+    expect_near(delays.asymmetry.max_downlink_excess, 100ms, 1ms);
     expect_near(delays.min_downlink_queue, 0ms, 1ms);
   }
 }

@@ -76,7 +76,7 @@ TEST(PeerClockTest, RouteThatWasOnlyMeasuredInAQueueDoesNotMoveTheOffset) {
 TEST(PeerClockTest, MixedRoundTripsDoNotMoveAnOffsetThatASymmetricOneSupports) {
   for (const auto& [outbound_delay, inbound_delay] : {std::pair{10ms, 92ms}, std::pair{92ms, 10ms}}) {
     ClockPair pair;
-    pair.exchange_packets(92ms, 92ms);
+    for (int round = 0; round < 2; ++round) pair.exchange_packets(92ms, 92ms);
     for (int round = 0; round < 20; ++round) {
       pair.exchange_packets(outbound_delay, inbound_delay, {.is_mixed = true});
       EXPECT_GE(pair.measure_max_age(92ms), 92ms) << round;
@@ -88,7 +88,7 @@ TEST(PeerClockTest, MixedRoundTripsDoNotMoveAnOffsetThatASymmetricOneSupports) {
 TEST(PeerClockTest, StallOfTheFirstLocalPathMakesNoFrameLate) {
   ClockPair pair;
   pair.exchange_packets(6ms, 55ms);
-  pair.exchange_packets(45ms, 45ms, {.route = 1, .max_base_delay = 45ms});
+  for (int round = 0; round < 2; ++round) pair.exchange_packets(45ms, 45ms, {.route = 1, .max_base_delay = 45ms});
   EXPECT_GE(pair.measure_max_age(45ms), 45ms);
 }
 

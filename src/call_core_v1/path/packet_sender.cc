@@ -83,10 +83,9 @@ void PacketSender::stamp_payload(const SupervisedLink& link, RealtimePayload& pa
   payload.timestamp = PeerClock::make_timestamp(now);
   payload.clock_epoch = clock_epoch_;
   payload.clock_report.clear();
-  payload.uplink_excess =
-      payload.responses.empty()
-          ? Duration{}
-          : context_.directory.get_reachability(link.get_id()).delays.max_uplink_excess;
+  payload.link_asymmetry = payload.responses.empty()
+          ? LinkAsymmetry{}
+          : context_.directory.get_reachability(link.get_id()).delays.asymmetry;
 }
 
 void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) {

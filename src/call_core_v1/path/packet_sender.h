@@ -34,7 +34,7 @@ struct PathContext {
 
 /// Seals and sends the packets of one connection. All media passes one check of its lease here.
 /// The methods that take a RealtimePayload set its `sender_link`, `timestamp`, `clock_epoch`,
-/// `uplink_excess` and `clock_report`.
+/// `link_asymmetry` and `clock_report`.
 class PacketSender {
  public:
   PacketSender(const PathContext& context, DeviceId peer, PacketProtector& protector)

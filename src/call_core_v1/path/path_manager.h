@@ -27,8 +27,7 @@ class PathManager {
   [[nodiscard]] const PathSelector& get_selector() const { return selector_; }
   [[nodiscard]] PacketSender& get_sender() { return sender_; }
   [[nodiscard]] StateAnnouncer& get_announcer() { return announcer_; }
-  /// See `PathTable::set_inbound_excess`.
-  void set_inbound_excess(Duration excess) { table_.set_inbound_excess(excess); }
+  void set_link_excess(const LinkExcess& excess) { table_.set_link_excess(excess); }
   [[nodiscard]] PeerClock& get_clock() { return clock_; }
   [[nodiscard]] const PeerClock& get_clock() const { return clock_; }
   /// Returns whether the last `update_selection` was told of sessions.

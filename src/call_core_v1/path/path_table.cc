@@ -77,11 +77,10 @@ bool is_detour(const Path& path, ServerId relay) {
 RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
   const bool has_same_links = arrival_links_ == std::pair(path.local->get_id(), path.remote->link);
   RouteBaseline baseline{.route = to_underlying(path.id),
-                         .max_inbound_excess = inbound_excess_,
+                         .max_inbound_excess = link_excess_.inbound_delay,
                          .is_mixed = !has_same_links ||
                                      path.is_relayed() != arrival_relay_.has_value() ||
-                                     (arrival_relay_ && is_detour(path, *arrival_relay_)),
- .is_relayed = path.is_relayed()};
+                                     (arrival_relay_ && is_detour(path, *arrival_relay_))};
   const std::optional<Duration> pool_delay = path.estimate.get_pool_delay();
   if (!pool_delay) return baseline;
   baseline.max_base_delay = *pool_delay;
@@ -89,6 +88,10 @@ RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
   if (path.is_relayed() ? has_measured_relay(local, path.remote->binding)
                         : shares_nearest_relays(local, remote)) {
+    if (path.is_relayed() && !baseline.is_mixed && link_excess_.inbound_delay == Duration{} &&
+        link_excess_.outbound_delay == Duration{}) {
+      baseline.idle_rtt = 2 * *pool_delay;
+    }
     return baseline;
   }
   // The ends have measured different relays, so `pool_delay` lacks the distance between those.

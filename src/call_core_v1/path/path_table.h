@@ -13,6 +13,12 @@
 
 namespace roamlink {
 
+/// By how much the two links of the last packet may be slower in each direction than in the other.
+struct LinkExcess {
+  Duration inbound_delay{};
+  Duration outbound_delay{};
+};
+
 /// The candidates of one peer, and the paths that pair them with the local links.
 /// A Path keeps its address until it is removed, which changes `get_revision()`.
 class PathTable {
@@ -38,8 +44,7 @@ class PathTable {
   [[nodiscard]] std::optional<ServerId> get_arrival_relay() const { return arrival_relay_; }
   /// Returns the baseline of a round trip that left over `path` and that this packet completes.
   [[nodiscard]] RouteBaseline get_baseline(const Path& path, TimePoint now) const;
-  /// Sets by how much the two links of the last packet may be slower in its direction.
-  void set_inbound_excess(Duration excess) { inbound_excess_ = excess; }
+  void set_link_excess(const LinkExcess& excess) { link_excess_ = excess; }
 
   /// Replaces the announced candidates with those of `set`.
   void set_remote_candidates(CandidateSet set, TimePoint now);
@@ -90,7 +95,7 @@ class PathTable {
   std::uint32_t next_path_id_ = 0;
   std::uint32_t revision_ = 0;
   std::pair<LinkId, LinkId> arrival_links_;
-  Duration inbound_excess_{};
+  LinkExcess link_excess_;
   std::optional<ServerId> arrival_relay_;
   /// The peer's links that lost a relay candidate with unanswered media. A new candidate of such a
   /// link must not lift the suspension by itself.

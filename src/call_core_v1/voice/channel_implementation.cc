@@ -66,12 +66,12 @@ PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, 
   const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time, make_route_key(packet, payload.sender_link));
   if (!payload.clock_report.empty()) clock.record_report(payload.clock_report);
   if (payload.requests_clock_report) paths_.get_sender().request_clock_report();
-  auto& uplink_excess = peer_uplink_excess_.at(to_underlying(payload.sender_link));
-  if (!payload.responses.empty())
-    uplink_excess = std::chrono::floor<std::chrono::milliseconds>(payload.uplink_excess);
+  LinkAsymmetry& remote = peer_asymmetries_.at(to_underlying(payload.sender_link));
+  if (!payload.responses.empty()) remote = payload.link_asymmetry;
   if (!payload.responses.empty() || payload.feedback) {
-    paths_.set_inbound_excess(uplink_excess +
-                             context_.directory.get_reachability(packet.link).delays.max_downlink_excess);
+    const LinkAsymmetry& local = context_.directory.get_reachability(packet.link).delays.asymmetry;
+    paths_.set_link_excess({Duration(remote.max_uplink_excess) + local.max_downlink_excess,
+                            Duration(local.max_uplink_excess) + remote.max_downlink_excess});
   }
   return send_time;
 }

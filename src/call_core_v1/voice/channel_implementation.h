@@ -71,8 +71,8 @@ class Channel::Implementation final : private FileChannel::Owner {
   TimePoint voice_end_time_ = kDistantPast;
   std::uint8_t clock_review_count_ = 0;
   TimePoint clock_review_time_;
-  /// The last `RealtimePayload::uplink_excess` of each link of the peer.
-  std::array<std::chrono::duration<std::uint16_t, std::milli>, kMaxLinkCount> peer_uplink_excess_{};
+  /// The last `RealtimePayload::link_asymmetry` of each link of the peer.
+  std::array<LinkAsymmetry, kMaxLinkCount> peer_asymmetries_{};
   std::uint64_t peer_clock_epoch_ = 0;  ///< The highest `RealtimePayload::clock_epoch` received.
   PacketProtector protector_;
   PathManager paths_;
