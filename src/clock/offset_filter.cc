@@ -202,6 +202,10 @@ OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) co
     likely = likely.narrow_to(route.get_likely_range(usual_delay_));
     has_recent_route |= !route.is_mixed && update_time_ - route.sample_time < kRouteLifetime;
   }
+  if (routes.empty() || !routes.front().is_confirmed() || routes.front().is_mixed) {
+    const Duration midpoint = estimate_->proven.get_midpoint();
+    return {std::min(likely.lower, midpoint), std::max(likely.upper, midpoint)};
+  }
   // If a faster route disagrees before it is confirmed, either of the two may have met a queue.
   for (const Route& route : routes) {
     if (!route.bounds || route.is_mixed || route.min_rtt >= routes.front().min_rtt) continue;

@@ -9,11 +9,13 @@ constexpr Duration kDeliveryMargin = 1ms;
 // Exceeds every deadline.
 constexpr Duration kUnboundedMargin = 1h;
 // Limits the round trips for frames that a queue has made late, since they add to that queue.
-constexpr Duration kMinRoundTripInterval = 600ms;
+constexpr Duration kMinRoundTripInterval = 800ms;
+// These suffice to confirm a route, and do not wait for that interval.
+constexpr std::uint8_t kInitialRoundTripCount = 3;
 // Drift widens a report by 2 ms on each side in this time.
 constexpr Duration kReportInterval = 10s;
-// The interval while the offset is in doubt. Devices measure their servers every 4 s.
-constexpr Duration kMinReportInterval = 1s;
+// The interval while the offset is in doubt, in which devices measure their servers again.
+constexpr Duration kMinReportInterval = 4s;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -85,7 +87,10 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
   if (filter_.add_round_trip({lower, upper}, baseline, arrival_time_, inbound_route_).is_step)
     record_step();
-  round_trip_time_ = arrival_time_;
+  if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
+      round_trip_count_ < kInitialRoundTripCount) {
+    ++round_trip_count_;
+  }
   is_bounded_ = true;
   is_unverified_ = false;
   update_offset();
@@ -101,6 +106,7 @@ void PeerClock::handle_peer_discontinuity() {
   distrusts_servers_ = false;
   is_bounded_ = false;
   has_discontinuity_ = true;
+  round_trip_count_ = 0;
 }
 
 void PeerClock::handle_local_discontinuity(TimePoint now) {
@@ -112,6 +118,7 @@ void PeerClock::record_step() {
   discard_peer_reference();
   report_send_time_ = {Duration::min()};
   distrusts_servers_ = true;
+  round_trip_count_ = 0;
 }
 
 void PeerClock::discard_peer_reference() {
@@ -178,7 +185,11 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
     return measured;
   }
   const OffsetRange proven = measured.proven.narrow_to(server.proven);
-  return {proven, proven.narrow_to(server.likely).narrow_to(measured.likely)};
+  OffsetRange likely = proven.narrow_to(server.likely).narrow_to(measured.likely);
+  // The round trips to the servers may all have met a queue, if the connection's were faster.
+  if (measured.proven.get_width() < server.proven.get_width())
+    likely.lower = std::max(std::min(likely.lower, measured.likely.lower), proven.lower);
+  return {proven, likely};
 }
 
 void PeerClock::update_offset() {
@@ -201,9 +212,10 @@ Duration PeerClock::get_peer_margin() const {
 
 bool PeerClock::needs_round_trip(Duration slack) const {
   if (is_unverified_ || !is_bounded_) return true;
-  const bool is_dropped_for_doubt = slack + max_error_ - kAsymmetryMargin > Duration{};
-  return slack < Duration{} && arrival_time_ - round_trip_time_ >
-                                   (is_dropped_for_doubt ? kMinRoundTripInterval / 3 : kMinRoundTripInterval);
+  const bool may_improve = round_trip_count_ < kInitialRoundTripCount &&
+                           slack + max_error_ - kAsymmetryMargin > Duration{};
+  return slack < Duration{} &&
+         (may_improve || arrival_time_ - round_trip_time_ > kMinRoundTripInterval);
 }
 
 bool PeerClock::needs_report(TimePoint now) const {

@@ -102,6 +102,7 @@ class PeerClock {
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
+  std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
   bool is_bounded_ = true;
   /// `server_offset_` has not agreed with the packets since they showed a step.
   bool distrusts_servers_ = false;
