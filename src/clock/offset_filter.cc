@@ -30,7 +30,8 @@ OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay) const {
   return {bounds->lower + delay, bounds->upper - delay};
 }
 
-bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount; }
+bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount &&
+         min_rtt / 2 <= get_base_delay() + kAsymmetryMargin; }
 
 void OffsetFilter::Route::limit_idle_delay(const OffsetRange& likely) {
   // A route that has had a queue in every round trip is faster in the other direction. That delay
@@ -59,7 +60,9 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   if (rtt > min_rtt + kRttJitter) return;
   const Duration midpoint = trip_bounds.get_midpoint();
   if (!idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) confirmation_count = 0;
-  if (confirmation_count < kMinConfirmationCount) ++confirmation_count;
+  // One answer can report several packets.
+  if (confirmation_count < kMinConfirmationCount && (confirmation_count == 0 || now != sample_time))
+    ++confirmation_count;
   idle_offset = {midpoint, midpoint};
 }
 
@@ -101,13 +104,13 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     discard_bounds();
     route.idle_delay = route.min_rtt / 2;  // The step may have passed for a queue.
   }
-  route.sample_time = now;
   route.inbound_route = inbound_route;
   route.max_base_delay = baseline.max_base_delay;
   // A queue may have drained since its measurement, so each is subtracted from only one round trip.
   if (std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess)
     route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
   route.update_min_rtt(bounds, now);
+  route.sample_time = now;
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
@@ -131,13 +134,12 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
   const auto route = std::ranges::find_if(routes_, [&](const Route& each) {
     return each.is_confirmed() && !each.is_mixed && each.inbound_route == inbound_route;
   });
-  const Duration shift = route != routes_.end() ? route->idle_offset.lower + route->min_rtt / 2 - bound : 0ms;
+  const Duration shift = route != routes_.end() ? std::min(route->idle_offset.lower, estimate_->likely.lower) + route->min_rtt / 2 - bound : 0ms;
   const bool is_shifted = shift > kRttJitter;
   if (is_shifted) {
     estimate_->proven.lower -= shift;
     for (Route& each : routes_) {
       if (each.bounds) each.bounds->lower -= shift;
-      each.idle_offset.lower -= shift;
     }
   }
   Duration decrease{};
@@ -149,7 +151,7 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
   for (Route& each : routes_) {
     if (each.bounds && each.inbound_route == inbound_route) apply_bound(*each.bounds);
   }
-  if (decrease > Duration{}) estimate_->likely = compute_likely_range(routes_);
+  if (is_shifted || decrease > Duration{}) estimate_->likely = compute_likely_range(routes_);
   if (is_shifted) return BoundResult::kShifted;
   return decrease > kDelayJitter ? BoundResult::kFaster : BoundResult::kConsistent;
 }
@@ -190,7 +192,7 @@ OffsetFilter::Route& OffsetFilter::ensure_route(const RouteBaseline& baseline) {
   });
   if (route != routes_.end()) return *route;
   if (routes_.size() == kMaxRouteCount)
-    routes_.erase(std::ranges::min_element(routes_, {}, &Route::sample_time));
+    routes_.erase(std::ranges::min_element(routes_.begin() + 1, routes_.end(), {}, &Route::sample_time));
   return routes_.emplace_back(Route{.key = baseline.route, .is_mixed = baseline.is_mixed});
 }
 
@@ -202,7 +204,8 @@ OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) co
     likely = likely.narrow_to(route.get_likely_range(usual_delay_));
     has_recent_route |= !route.is_mixed && update_time_ - route.sample_time < kRouteLifetime;
   }
-  if (routes.empty() || !routes.front().is_confirmed() || routes.front().is_mixed) {
+  if (routes.empty() || routes.front().is_mixed ||
+      (!routes.front().is_confirmed() && routes.front().sustained_delay == Duration{})) {
     const Duration midpoint = estimate_->proven.get_midpoint();
     return {std::min(likely.lower, midpoint), std::max(likely.upper, midpoint)};
   }

@@ -187,8 +187,10 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   const OffsetRange proven = measured.proven.narrow_to(server.proven);
   OffsetRange likely = proven.narrow_to(server.likely).narrow_to(measured.likely);
   // The round trips to the servers may all have met a queue, if the connection's were faster.
-  if (measured.proven.get_width() < server.proven.get_width())
-    likely.lower = std::max(std::min(likely.lower, measured.likely.lower), proven.lower);
+  if (measured.proven.get_width() < server.proven.get_width()) {
+    const Duration limit = std::max(measured.likely.lower, measured.proven.get_midpoint());
+    likely.lower = std::clamp(limit, proven.lower, likely.lower);
+  }
   return {proven, likely};
 }
 
