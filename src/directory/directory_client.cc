@@ -63,14 +63,13 @@ class DirectoryClient::Implementation {
   void handle_neighbor_maps(const Route& route, const Beacon& beacon, TimePoint now) {
     // A map of a lower epoch usually precedes the own. If it does not, the neighbor finds that out,
     // and then announces both.
-    if (beacon.other_map_fingerprint != 0 ||
+    if (!beacon.other_map_fingerprints.empty() ||
         beacon.pool_map_epoch == context_.get_pool_map().get_epoch()) {
-      for (const std::uint64_t fingerprint :
-           {beacon.map_fingerprint, beacon.other_map_fingerprint}) {
-        if (registry_.is_unknown_map(fingerprint)) {
-          map_exchange_.handle_unknown_map(route, beacon, fingerprint, now);
-        }
-      }
+      std::vector<std::uint64_t> fingerprints = beacon.other_map_fingerprints;
+      fingerprints.insert(fingerprints.begin(), beacon.map_fingerprint);
+      std::erase_if(fingerprints,
+                    [&](std::uint64_t each) { return !registry_.is_unknown_map(each); });
+      map_exchange_.handle_unknown_maps(route, std::move(fingerprints), now);
     }
     map_exchange_.handle_neighbor_epoch(route, beacon.pool_map_epoch, now);
   }
@@ -199,7 +198,7 @@ void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
 }
 
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
-  get_clock().handle_discontinuity(now);
+  implementation_->relays_.handle_clock_discontinuity(now);
   // An idle device resumes often, and its next burst is early enough.
   if (!implementation_->burst_timer_.has_sessions()) return;
   implementation_->relays_.refresh_all_bindings(now);
@@ -226,7 +225,10 @@ void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint 
   implementation_->finish_input(now);
 }
 
-void DirectoryClient::keep_existing_record() { implementation_->registry_.keep_existing_record(); }
+void DirectoryClient::keep_existing_record() {
+  implementation_->registry_.keep_existing_record();
+  implementation_->relays_.keep_existing_certificate();
+}
 
 void DirectoryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   implementation_->registry_.start_lookup(peer, now, is_background);
@@ -295,6 +297,15 @@ std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
 
 const PoolMap& DirectoryClient::get_pool_map() const {
   return implementation_->registry_.get_pool_map();
+}
+
+PoolMapStatus DirectoryClient::get_pool_map_status() const {
+  return implementation_->relays_.get_pool_map_status();
+}
+
+void DirectoryClient::request_pool_map_confirmation(TimePoint now) {
+  implementation_->relays_.request_pool_map_confirmation(now);
+  implementation_->finish_input(now);
 }
 
 bool DirectoryClient::is_revoked() const { return implementation_->registry_.is_revoked(); }

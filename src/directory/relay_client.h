@@ -24,6 +24,10 @@ class RelayClient {
   /// every copy of the device's record have been erased, or replaced by a backup.
   [[nodiscard]] bool poll_quorum_restart();
 
+  [[nodiscard]] PoolMapStatus get_pool_map_status() const;
+  void request_pool_map_confirmation(TimePoint now);
+  void keep_existing_certificate() { pool_.keeps_existing_certificate = true; }
+
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
   /// Sends the periodic proofs of all links.
@@ -33,6 +37,7 @@ class RelayClient {
   void refresh_bindings(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
   void refresh_all_bindings(TimePoint now);
+  void handle_clock_discontinuity(TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
   /// Returns whether some relay answered the last request that it was sent on `link`.
   [[nodiscard]] bool has_answering_relay(LinkId link) const;
@@ -73,6 +78,9 @@ class RelayClient {
   ReplayMemory proof_request_cookies_;
   std::size_t certificate_request_count_ = 0;
   std::uint64_t reported_epoch_ = 0;
+  TimePoint discontinuity_time_ = kDistantPast;
+  /// Until then, each later confirmation raises PoolMapConfirmed.
+  TimePoint confirmation_request_end_ = kDistantPast;
 };
 
 }  // namespace roamlink

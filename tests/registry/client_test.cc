@@ -257,7 +257,7 @@ TEST_F(ClientTest, RevokedDeviceIsShutOutAndItsReplacementRegisters) {
 TEST_F(ClientTest, DownloadsAndCachesMapOfManyChunks) {
   PoolMapContents contents = pool.fleet.get_pool_map()->get_contents();
   for (std::uint32_t serial = 1000; serial < 9000; ++serial) {
-    contents.revoked_serials.push_back(serial);
+    contents.revocations.serials.push_back(serial);
   }
   pool.should_hold = [&](const Packet&) { return pool.random() % 20 == 0; };
   pool.publish_map(contents, third);
@@ -416,6 +416,19 @@ TEST_F(ClientTest, ClientThatKeepsExistingRecordWritesOnlyIfThereIsNone) {
   writer.client->keep_existing_record();
   EXPECT_EQ(pool.run_update(writer), 0);
   EXPECT_EQ(writer.client->get_next_timeout(), kNever);
+  EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+}
+
+TEST_F(ClientTest, ClientThatKeepsExistingRecordYieldsToALaterStartOfTheDevice) {
+  writer.client->keep_existing_record();
+  ASSERT_NE(pool.run_update(writer), 0);
+  TestDevice& phone = pool.add_device(/*needs_handshake=*/true);
+  phone.client.reset();
+  phone.identity = writer.identity;
+  pool.start_device(phone);
+  const std::uint64_t version = pool.run_update(phone);
+  ASSERT_NE(version, 0);
+  EXPECT_EQ(pool.run_update(writer, 5s), 0);
   EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
 }
 
