@@ -72,6 +72,7 @@ bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint
     record_reference_conflict();
     return false;
   }
+  if (!reference_) ++revision_;
   record_change(get_reference_offset(now), {bounds, bounds});
   reference_ = bounds;
   reference_time_ = now;
@@ -81,8 +82,7 @@ bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint
 void DeviceClock::record_change(const std::optional<OffsetEstimate>& before,
                                 const OffsetEstimate& after) {
   ++sample_count_;
-  if (!before || !before->proven.overlaps(after.proven) ||
-      !(before->likely + OffsetRange{-kDelayJitter, kDelayJitter}).overlaps(after.likely)) {
+  if (before && !(before->likely + OffsetRange{-2 * kDelayJitter, 2 * kDelayJitter}).overlaps(after.likely)) {
     ++revision_;
   }
 }

@@ -54,7 +54,7 @@ class DeviceClock {
   [[nodiscard]] ClockReport make_report(TimePoint now) const;
   /// Changes with every sample.
   [[nodiscard]] std::uint32_t get_sample_count() const { return sample_count_; }
-  /// Changes when earlier reports lack a source, or are wrong by more than jitter.
+  /// Changes when earlier reports lack the reference, or are wrong by more than jitter.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
   [[nodiscard]] std::uint64_t get_reference_conflict_count() const {
     return reference_conflict_count_;

@@ -85,12 +85,18 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_time = kNever;
 }
 
+OffsetRange OffsetFilter::get_credible_range() const {
+  if (routes_.empty() || !routes_.front().is_confirmed() || routes_.front().is_mixed)
+    return estimate_->proven;
+  return estimate_->proven.narrow_to(estimate_->likely + OffsetRange{-kRttJitter, kRttJitter});
+}
+
 bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const {
   if (!estimate_) return false;
   const Duration midpoint = bounds.get_midpoint();
   const bool is_idle = idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
   const Duration max_error = kAsymmetryMargin + kDelayJitter;
-  return !estimate_->proven.overlaps(bounds) || route.shows_step(bounds) ||
+  return !get_credible_range().overlaps(bounds) || route.shows_step(bounds) ||
          (is_idle && !estimate_->likely.overlaps({midpoint - max_error, midpoint + max_error}));
 }
 
@@ -130,7 +136,7 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
                                                         TimePoint now) {
   assert(estimate_);
   apply_drift(now);
-  if (bound < estimate_->proven.lower) return BoundResult::kDisjoint;
+  if (bound < get_credible_range().lower) return BoundResult::kDisjoint;
   const auto route = std::ranges::find_if(routes_, [&](const Route& each) {
     return each.is_confirmed() && !each.is_mixed && each.inbound_route == inbound_route;
   });

@@ -107,6 +107,8 @@ class OffsetFilter {
                                 TimePoint now);
   };
 
+  /// Returns the range that no packet contradicts unless a clock has stepped.
+  [[nodiscard]] OffsetRange get_credible_range() const;
   [[nodiscard]] bool is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const;
   void apply_drift(TimePoint now);
   Route& ensure_route(const RouteBaseline& baseline);

@@ -186,8 +186,9 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   }
   const OffsetRange proven = measured.proven.narrow_to(server.proven);
   OffsetRange likely = proven.narrow_to(server.likely).narrow_to(measured.likely);
-  // The round trips to the servers may all have met a queue, if the connection's were faster.
-  if (measured.proven.get_width() < server.proven.get_width()) {
+  // Unless the connection's round trips are much slower, they are as credible as those to the
+  // servers, which may all have met a queue or precede a step.
+  if (measured.proven.get_width() < server.proven.get_width() + 2 * kAsymmetryMargin) {
     const Duration limit = std::max(measured.likely.lower, measured.proven.get_midpoint());
     likely.lower = std::clamp(limit, proven.lower, likely.lower);
   }

@@ -13,8 +13,6 @@ namespace {
 // and otherwise one per renewal interval.
 constexpr Duration kVoiceControlSpacing = 500ms;
 constexpr Duration kSilentControlSpacing = 4s;
-// The peer does not know that its report is outdated, and so cannot ask again for a lost one.
-constexpr std::uint8_t kClockReportCopyCount = 2;
 
 TrafficClass classify_payload(const RealtimePayload& payload) {
   if (!payload.frames.empty()) return TrafficClass::kVoice;
@@ -144,7 +142,9 @@ std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePaylo
                                                        const Listener& listener, TimePoint now) {
   const LinkId link = path.local->get_id();
   stamp_payload(*path.local, payload, now);
-  if (!path.is_relayed() || is_virtual_link(link) || !FanOutSender::can_share(payload)) {
+  // A shared packet has no room for a clock report.
+  const bool has_new_clock = clock_revision_ != context_.directory.get_clock().get_revision();
+  if (!path.is_relayed() || is_virtual_link(link) || has_new_clock || !FanOutSender::can_share(payload)) {
     return send_realtime(path, payload, now);
   }
   if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;

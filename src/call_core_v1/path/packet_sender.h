@@ -98,6 +98,9 @@ class PacketSender {
  private:
   class Packet;
 
+  /// The peer does not know that its report is outdated, and so cannot ask again for a lost one.
+  static constexpr std::uint8_t kClockReportCopyCount = 2;
+
   /// Sets the fields of `payload` that describe `link` and the local clock.
   void stamp_payload(const SupervisedLink& link, RealtimePayload& payload, TimePoint now) const;
   void attach_clock_report(RealtimePayload& payload, TimePoint now);
@@ -115,8 +118,8 @@ class PacketSender {
   TimePoint control_time_ = kDistantPast;    ///< Of the last control packet in an overload.
   std::uint64_t clock_epoch_ = 0;            ///< 0 once the peer has answered a packet with it.
   TimePoint clock_epoch_time_ = kDistantPast;
-  std::uint32_t clock_revision_ = 0;  ///< Of the device clock, at the last packet.
-  std::uint8_t clock_report_count_ = 0;  ///< The packets that are still to carry a report.
+  std::uint32_t clock_revision_ = context_.directory.get_clock().get_revision();  ///< As last reported.
+  std::uint8_t clock_report_count_ = kClockReportCopyCount;  ///< The packets that are still to carry a report.
   Duration delay_limit_{};
   bool has_voice_ = false;
   HomeOrder home_order_{0, 1, 2};
