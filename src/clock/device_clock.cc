@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kMaxServerCount = kMaxClockReadingCount - 2;
 // A server with at most this error bound is represented by the pool's time alone.
 constexpr Duration kMaxSynchronizedError = 2ms;
+// Covers the interval of the proofs during a session.
+constexpr Duration kStepWindow = 5s;
 // A reference has no drift of its own.
 constexpr DriftRange kReferenceDrift{-100, 100};
 // Drift is measured over an interval between these two. It may change by `kDriftChangePpm`
@@ -45,10 +47,7 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
   record_change(before, after);
   server.max_error = time.max_error;
   server.sample_time = now;
-  if (result.is_step) {
-    server.drift_origin.reset();
-    server.filter.set_drift({});
-  }
+  if (result.is_step) handle_step(server, now);
   if (bounds.get_width() <= 2 * result.base_delay + kDelayJitter)
     server.update_drift({route, now, bounds.get_midpoint()});
   const auto get_excess = [](Duration shift) {
@@ -56,10 +55,24 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
         shift > kDelayJitter ? std::min<Duration>(2 * shift, LinkAsymmetry::Milliseconds::max()) : 0ms);
   };
   return LinkDelays{
-      .sustained_rtt = 2 * result.sustained_delay,
+      .base_rtt = result.is_corrected ? std::optional(2 * result.base_delay) : std::nullopt,
       .min_downlink_queue = std::max(after.likely.lower - bounds.lower - result.base_delay, {}),
       .asymmetry = {get_excess(bounds.get_midpoint() - after.likely.lower),
                     get_excess(after.likely.upper - bounds.get_midpoint())}};
+}
+
+void DeviceClock::handle_step(Server& server, TimePoint now) {
+  const auto has_stepped = [now](const Server& each) { return now - each.step_time <= kStepWindow; };
+  server.step_time = now;
+  server.drift_origin.reset();
+  server.filter.set_drift({});
+  if (std::ranges::count_if(servers_, has_stepped) < 2) return;
+  // It was the local clock, although a queue may hide that from the other servers.
+  for (Server& other : servers_) {
+    if (has_stepped(other)) continue;
+    other.filter.discard_bounds();
+    other.drift_origin.reset();
+  }
 }
 
 bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint now) {
@@ -140,11 +153,15 @@ DeviceClock::Offsets DeviceClock::get_offsets(TimePoint now) const {
   return offsets;
 }
 
-ClockReport DeviceClock::make_report(TimePoint now) const {
+ClockReport DeviceClock::make_report(std::span<const ServerId> peer_servers, TimePoint now) const {
   using std::chrono::floor;
   ClockReport report;
   const Duration timestamp = floor<TimestampTicks>(now.time_since_epoch());
   for (const auto& [source, estimate] : get_offsets(now)) {
+    if (source >= ClockSource::kFirstServer &&
+        std::ranges::count(peer_servers, source, make_clock_source) == 0) {
+      continue;
+    }
     const Duration lower = floor<TimestampTicks>(estimate.likely.lower);
     report.push_back({.source = source,
                       .timestamp = static_cast<std::uint32_t>((timestamp + lower) / kTimestampTick),

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -17,8 +18,9 @@ inline constexpr Duration kUsualLinkDelay = 35ms;
 
 /// What one round trip to a server shows of a link.
 struct LinkDelays {
-  /// An RTT above the lowest that both directions have kept for seconds, or 0.
-  Duration sustained_rtt{};
+  /// The RTT without queues, if it is not the lowest one: that included a queue, or both directions
+  /// have been slower for seconds.
+  std::optional<Duration> base_rtt;
   Duration min_downlink_queue{};
   LinkAsymmetry asymmetry;  ///< Without jitter.
 };
@@ -50,8 +52,9 @@ class DeviceClock {
   void record_reference_conflict() { ++reference_conflict_count_; }
 
   [[nodiscard]] Offsets get_offsets(TimePoint now) const;
-  /// Returns the offsets for a packet whose timestamp is that of `now`.
-  [[nodiscard]] ClockReport make_report(TimePoint now) const;
+  /// Returns the offsets that a peer with the home servers `peer_servers` may know too, for a packet
+  /// whose timestamp is that of `now`.
+  [[nodiscard]] ClockReport make_report(std::span<const ServerId> peer_servers, TimePoint now) const;
   /// Changes with every sample.
   [[nodiscard]] std::uint32_t get_sample_count() const { return sample_count_; }
   /// Changes when earlier reports lack the reference, or are wrong by more than jitter.
@@ -75,12 +78,15 @@ class DeviceClock {
     OffsetFilter filter{kUsualLinkDelay};
     std::optional<Duration> max_error;
     TimePoint sample_time;
+    TimePoint step_time = kDistantPast;
     std::optional<IdleSample> drift_origin;
 
     void update_drift(const IdleSample& sample);
   };
 
   Server& ensure_server(ServerId id);
+  /// Records that the offset to `server` has stepped.
+  void handle_step(Server& server, TimePoint now);
   /// Returns `std::nullopt` unless two servers state an error bound.
   [[nodiscard]] std::optional<OffsetEstimate> get_pool_offset(TimePoint now) const;
   [[nodiscard]] std::optional<OffsetEstimate> get_reference_offset(TimePoint now) const;

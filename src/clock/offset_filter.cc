@@ -13,6 +13,8 @@ constexpr Duration kRttJitter = 2 * kDelayJitter;
 constexpr Duration kMinSlowdownDuration = 10s;
 // Mixed round trips count only if no other is younger. Drift widens a range by 8 ms in this time.
 constexpr Duration kRouteLifetime = 20s;
+// A full queue is constant too, so each second counts only another 10 ms as distance.
+constexpr std::int64_t kDistanceDivisor = 100;
 // Two round trips with opposite queues of equal length look like a step, so an offset must recur.
 constexpr std::uint8_t kMinConfirmationCount = 2;
 
@@ -52,12 +54,16 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   if (rtt + kRttJitter < min_rtt) {
     idle_delay = rtt / 2;
     confirmation_count = 0;
+    constant_rtt_time = kNever;
+    distance = {};
   }
   if (now != min_rtt_time) second_rtt = std::min(second_rtt, std::max(min_rtt, rtt));
   if (rtt < min_rtt) min_rtt_time = now;
   min_rtt = std::min(min_rtt, rtt);
   idle_delay = std::min(idle_delay, rtt / 2);
-  if (rtt > min_rtt + kRttJitter) return;
+  const bool is_idle = rtt <= min_rtt + kRttJitter;
+  constant_rtt_time = is_idle ? std::min(constant_rtt_time, now) : kNever;
+  if (!is_idle) return;
   const Duration midpoint = trip_bounds.get_midpoint();
   if (!idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) confirmation_count = 0;
   // One answer can report several packets.
@@ -96,8 +102,11 @@ bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Durati
   const Duration midpoint = bounds.get_midpoint();
   const bool is_idle = idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
   const Duration max_error = kAsymmetryMargin + kDelayJitter;
-  return !get_credible_range().overlaps(bounds) || route.shows_step(bounds) ||
-         (is_idle && !estimate_->likely.overlaps({midpoint - max_error, midpoint + max_error}));
+  const OffsetRange supported_range = estimate_->likely + OffsetRange{-max_error, max_error};
+  return !get_credible_range().overlaps(bounds) ||
+         (route.shows_step(bounds) && supported_range.overlaps(route.idle_offset) &&
+          !estimate_->likely.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) ||
+         (is_idle && !supported_range.overlaps({midpoint, midpoint}));
 }
 
 OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
@@ -111,12 +120,18 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     route.idle_delay = route.min_rtt / 2;  // The step may have passed for a queue.
   }
   route.inbound_route = inbound_route;
-  route.max_base_delay = baseline.max_base_delay;
   // A queue may have drained since its measurement, so each is subtracted from only one round trip.
   if (std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess)
     route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
+  if (!baseline.may_be_shorter)
+    route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.update_min_rtt(bounds, now);
   route.sample_time = now;
+  if (baseline.may_be_longer && baseline.max_inbound_excess == Duration{}) {
+    const Duration duration = now - std::min(route.constant_rtt_time, now);
+    route.distance = std::max(route.distance, duration / kDistanceDivisor);
+  }
+  route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) + route.distance;
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
@@ -129,7 +144,7 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
       faster_routes.front().min_rtt < sorted_route.min_rtt)
     sorted_route.limit_idle_delay(compute_likely_range(faster_routes));
   estimate_->likely = compute_likely_range(routes_);
-  return {has_stepped, sorted_route.get_base_delay(), sorted_route.sustained_delay};
+  return {has_stepped, sorted_route.get_base_delay(), sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
 }
 
 OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uint64_t inbound_route,

@@ -19,6 +19,10 @@ struct RouteBaseline {
   std::uint64_t route = 0;  ///< Equal for round trips with the same base delay.
   /// The most that one direction takes without queues.
   Duration max_base_delay = Duration::max();
+  /// The route may be longer than `max_base_delay`, which counts only while its RTT is constant.
+  bool may_be_longer = false;
+  /// The route may be shorter, so `max_base_delay` leaves room for a queue.
+  bool may_be_shorter = true;
   /// By how much a queue or a detour may have made the answer slower than the request.
   Duration max_inbound_excess{};
   /// The answer took another route than the request, so the directions may differ by any delay.
@@ -38,8 +42,9 @@ class OffsetFilter {
   struct Result {
     bool is_step = false;  ///< The earlier bounds were discarded.
     Duration base_delay{};
-    /// A delay that both directions have kept for seconds, as after a change of routing, or 0.
-    Duration sustained_delay{};
+    /// `base_delay` is not half of the lowest RTT, because that included a queue or the route has
+    /// become slower.
+    bool is_corrected = false;
   };
 
   enum class BoundResult : std::uint8_t {
@@ -84,6 +89,9 @@ class OffsetFilter {
     /// Half of `min_rtt`, or less if a faster route shows that one direction had a queue.
     Duration idle_delay{};
     Duration max_base_delay{};
+    /// Since when every round trip has taken `min_rtt`, and what that adds to `max_base_delay`.
+    TimePoint constant_rtt_time = kNever;
+    Duration distance{};
     /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after it.
     std::optional<Duration> inbound_excess;
     Duration unexplained_delay{};

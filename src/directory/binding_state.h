@@ -58,11 +58,10 @@ class BindingState {
 
   [[nodiscard]] const std::optional<Duration>& get_smoothed_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
-  /// Returns the RTT without queues: the lowest sample, unless the route has become slower since.
+  /// Returns the RTT without queues: the lowest sample, or `LinkDelays::base_rtt`.
   /// Returns `Duration::max()` before the first sample.
-  [[nodiscard]] Duration get_min_rtt() const { return std::max(lowest_rtt_, sustained_rtt_); }
-  /// See `LinkDelays::sustained_rtt`.
-  void set_sustained_rtt(Duration rtt) { sustained_rtt_ = rtt; }
+  [[nodiscard]] Duration get_min_rtt() const { return base_rtt_.value_or(lowest_rtt_); }
+  void set_base_rtt(std::optional<Duration> rtt) { base_rtt_ = rtt; }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.
@@ -81,7 +80,7 @@ class BindingState {
   std::optional<Duration> smoothed_rtt_;
   Duration rtt_variation_{};
   Duration lowest_rtt_ = Duration::max();
-  Duration sustained_rtt_{};
+  std::optional<Duration> base_rtt_;
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;
 };

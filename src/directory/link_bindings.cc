@@ -462,7 +462,7 @@ void LinkBindings::sample_clock(Slot& slot, const BindResponse& response, TimePo
       slot.binding.server, clock_route_, send_time, response.time, now);
   if (!delays) return;
   reachability_.delays = *delays;
-  slot.state.set_sustained_rtt(delays->sustained_rtt);
+  slot.state.set_base_rtt(delays->base_rtt);
 }
 
 void LinkBindings::update_sustained_rtt(Duration rtt, TimePoint now) {

@@ -121,6 +121,9 @@ class CallModel {
   std::array<Duration, 6> server_errors{};
 
  private:
+  /// Includes the servers that only the speaker has, which the listener then ignores.
+  static constexpr std::array kListenerServers{ServerId{0}, ServerId{1}, ServerId{2}};
+
   Duration draw_jitter() { return random_() % 4000 * 1us; }
 
   [[nodiscard]] ServerTime read_server_clock(std::size_t index, Duration time) const {
@@ -167,8 +170,10 @@ class CallModel {
         .route = speaker.link_route << 32 | listener.link_route,
         .max_inbound_excess = Duration(speaker.delays.asymmetry.max_uplink_excess) + listener.delays.asymmetry.max_downlink_excess};
     if (speaker.lowest_rtt != Duration::max() && listener.lowest_rtt != Duration::max()) {
-      baseline.max_base_delay = (std::max(speaker.lowest_rtt, speaker.delays.sustained_rtt) +
-                                 std::max(listener.lowest_rtt, listener.delays.sustained_rtt)) /
+      baseline.may_be_longer = pool_kind_ != PoolKind::kCommonServers;
+      baseline.may_be_shorter = is_direct;
+      baseline.max_base_delay = (speaker.delays.base_rtt.value_or(speaker.lowest_rtt) +
+                                 listener.delays.base_rtt.value_or(listener.lowest_rtt)) /
                                 2;
     }
     return baseline;
@@ -188,7 +193,7 @@ class CallModel {
         (has_answer && clock.needs_report(now))) {
       Bytes bytes(estimate_clock_report_size(kMaxClockReadingCount));
       ByteWriter writer(bytes);
-      encode_clock_report(speaker.clock.make_report(speaker_time), writer);
+      encode_clock_report(speaker.clock.make_report(kListenerServers, speaker_time), writer);
       ByteReader reader(writer.get_written());
       clock.record_report(decode_clock_report(reader));
     }

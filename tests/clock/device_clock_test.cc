@@ -44,23 +44,23 @@ void expect_near(Duration actual, Duration expected, Duration tolerance = 10ms) 
 TEST(DeviceClockTest, FollowsARouteThatIsSlowerInBothDirections) {
   ServerProbe probe;
   probe.repeat_exchange(8s, 25ms, 25ms);
-  EXPECT_EQ(probe.repeat_exchange(4s, 60ms, 60ms).sustained_rtt, 0ms);
-  expect_near(probe.repeat_exchange(12s, 60ms, 60ms).sustained_rtt, 120ms);
-  EXPECT_LE(probe.exchange_packets(25ms, 25ms).sustained_rtt, 51ms);
+  EXPECT_EQ(probe.repeat_exchange(4s, 60ms, 60ms).base_rtt.value_or(0ms), 0ms);
+  expect_near(probe.repeat_exchange(12s, 60ms, 60ms).base_rtt.value_or(0ms), 120ms);
+  EXPECT_LE(probe.exchange_packets(25ms, 25ms).base_rtt.value_or(0ms), 51ms);
 }
 
 TEST(DeviceClockTest, TakesARiseBackWhenAQueueReplacesTheSlowerRoute) {
   ServerProbe probe;
   probe.repeat_exchange(8s, 25ms, 25ms);
   probe.repeat_exchange(20s, 60ms, 60ms);
-  EXPECT_LE(probe.exchange_packets(95ms, 25ms).sustained_rtt, 51ms);
+  EXPECT_LE(probe.exchange_packets(95ms, 25ms).base_rtt.value_or(0ms), 51ms);
 }
 
 TEST(DeviceClockTest, QueueInOneDirectionIsNoSlowerRoute) {
   for (const std::int64_t drift_ppm : {-200, 0, 200}) {
     ServerProbe probe{.drift_ppm = drift_ppm};
     probe.repeat_exchange(8s, 25ms, 25ms);
-    EXPECT_EQ(probe.repeat_exchange(1h, 125ms, 25ms).sustained_rtt, 0ms) << drift_ppm;
+    EXPECT_EQ(probe.repeat_exchange(1h, 125ms, 25ms).base_rtt.value_or(0ms), 0ms) << drift_ppm;
   }
 }
 
@@ -93,7 +93,7 @@ TEST(DeviceClockTest, KeepsASlowerRouteAcrossAStepOrASuspend) {
     probe.repeat_exchange(20s, 60ms, 60ms);
     probe.offset += is_suspend ? 30ms : 9s;
     if (is_suspend) probe.clock.handle_discontinuity(probe.now);
-    expect_near(probe.repeat_exchange(20s, 60ms, 60ms).sustained_rtt, 120ms);
+    expect_near(probe.repeat_exchange(20s, 60ms, 60ms).base_rtt.value_or(0ms), 120ms);
   }
 }
 

@@ -73,7 +73,7 @@ Path* ChallengeTracker::handle_response(const ChallengeResponse& response, PeerT
 
   DelayEstimator& estimate = path->estimate;
   const bool is_immediate = response.delay == Duration{};
-  add_delay_sample(*path, clock_, table_.get_baseline(*path, now), challenge.send_time,
+  add_delay_sample(*path, clock_, table_.get_baseline(*path), challenge.send_time,
                    send_time - response.delay,
                    is_immediate ? std::optional(now - challenge.send_time) : std::nullopt, now);
   estimate.decay_loss();

@@ -90,12 +90,16 @@ void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) 
   const DeviceClock& clock = context_.directory.get_clock();
   if (std::exchange(clock_revision_, clock.get_revision()) != clock.get_revision())
     clock_report_count_ = kClockReportCopyCount;
-  if (clock_report_count_ == 0) return;
-  payload.clock_report = clock.make_report(now);
-  if (estimate_encoded_size(payload) <= kMinMtuPayloadSize) {
+  if (clock_report_count_ == 0 && !payload.requests_clock_report) return;
+  ClockReport report = clock.make_report(peer_servers_, now);
+  if (report.empty()) {
+    // This device knows no clock that the peer could.
+    payload.requests_clock_report = false;
+    clock_report_count_ = 0;
+  } else if (clock_report_count_ > 0 &&
+             estimate_encoded_size(payload) + estimate_clock_report_size(report.size()) <= kMinMtuPayloadSize) {
+    payload.clock_report = std::move(report);
     --clock_report_count_;
-  } else {
-    payload.clock_report.clear();
   }
 }
 
@@ -192,8 +196,8 @@ std::optional<std::uint64_t> PacketSender::send_transfer(Path& path, PacketSpace
 }
 
 void PacketSender::restart_home_rotation(const CandidateSet& candidates) {
-  home_order_ =
-      rank_home_servers(context_.directory.get_pool_map().get_home_servers(peer_), candidates);
+  peer_servers_ = context_.directory.get_pool_map().get_home_servers(peer_);
+  home_order_ = rank_home_servers(peer_servers_, candidates);
   addressed_count_ = 0;
 }
 

@@ -122,6 +122,7 @@ class PacketSender {
   std::uint8_t clock_report_count_ = kClockReportCopyCount;  ///< The packets that are still to carry a report.
   Duration delay_limit_{};
   bool has_voice_ = false;
+  HomeServers peer_servers_;
   HomeOrder home_order_{0, 1, 2};
   std::uint8_t addressed_count_ = 0;
   bool has_long_deadline_ = false;

@@ -8,9 +8,6 @@
 namespace roamlink {
 namespace {
 
-// The links may not have measured a new queue yet, so each second of a path's age counts only
-// another 10 ms of unexplained delay as distance.
-constexpr std::int64_t kDistanceDivisor = 100;
 
 // Three links at each end need at most 63 paths. Relay paths are never subject to the limit.
 constexpr std::size_t kMaxPathCount = 96;
@@ -74,7 +71,7 @@ bool is_detour(const Path& path, ServerId relay) {
 
 }  // namespace
 
-RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
+RouteBaseline PathTable::get_baseline(const Path& path) const {
   const bool has_same_links = arrival_links_ == std::pair(path.local->get_id(), path.remote->link);
   RouteBaseline baseline{.route = to_underlying(path.id),
                          .max_inbound_excess = link_excess_.inbound_delay,
@@ -84,6 +81,7 @@ RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
   const std::optional<Duration> pool_delay = path.estimate.get_pool_delay();
   if (!pool_delay) return baseline;
   baseline.max_base_delay = *pool_delay;
+  baseline.may_be_shorter = !path.is_relayed();
   const LinkCandidates& local = path.local->candidates;
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
   if (path.is_relayed() ? has_measured_relay(local, path.remote->binding)
@@ -95,7 +93,7 @@ RouteBaseline PathTable::get_baseline(const Path& path, TimePoint now) const {
     return baseline;
   }
   // The ends have measured different relays, so `pool_delay` lacks the distance between those.
-  baseline.max_base_delay += (now - std::min(path.first_answer_time, now)) / kDistanceDivisor;
+  baseline.may_be_longer = true;
   if (path.is_relayed() && arrival_relay_ && remote != nullptr && has_same_links) {
     if (const auto detour =
             find_return_detour(local, *remote, path.remote->binding, *arrival_relay_))

@@ -43,7 +43,7 @@ class PathTable {
   }
   [[nodiscard]] std::optional<ServerId> get_arrival_relay() const { return arrival_relay_; }
   /// Returns the baseline of a round trip that left over `path` and that this packet completes.
-  [[nodiscard]] RouteBaseline get_baseline(const Path& path, TimePoint now) const;
+  [[nodiscard]] RouteBaseline get_baseline(const Path& path) const;
   void set_link_excess(const LinkExcess& excess) { link_excess_ = excess; }
 
   /// Replaces the announced candidates with those of `set`.

@@ -46,7 +46,7 @@ bool SentPacketLog::apply_acknowledgement(const SentPacket& packet, const Feedba
   if (Path* path = paths_.get_table().find_path(packet.path)) {
     if (is_reported) {
       const Duration rtt = now - packet.send_time - arrival->age;
-      add_delay_sample(*path, paths_.get_clock(), paths_.get_table().get_baseline(*path, now),
+      add_delay_sample(*path, paths_.get_clock(), paths_.get_table().get_baseline(*path),
                        packet.send_time, report_time - arrival->age,
                        packet.requests_feedback ? std::optional(rtt) : std::nullopt, now);
       if (packet.requests_feedback) paths_.get_sender().record_round_trip(*path, rtt, now);
