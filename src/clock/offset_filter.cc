@@ -13,8 +13,10 @@ constexpr Duration kRttJitter = 2 * kDelayJitter;
 constexpr Duration kMinSlowdownDuration = 10s;
 // Mixed round trips count only if no other is younger. Drift widens a range by 8 ms in this time.
 constexpr Duration kRouteLifetime = 20s;
-// A full queue is constant too, so each second counts only another 10 ms as distance.
-constexpr std::int64_t kDistanceDivisor = 100;
+// A full queue is constant too, so each second of a constant RTT makes only another 10 ms of base
+// delay credible. No single round trip counts for more than a second.
+constexpr std::int64_t kTrustDivisor = 100;
+constexpr Duration kMaxSampleInterval = 1s;
 // Two round trips with opposite queues of equal length look like a step, so an offset must recur.
 constexpr std::uint8_t kMinConfirmationCount = 2;
 
@@ -27,9 +29,9 @@ Duration OffsetFilter::Route::get_base_delay() const {
 OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay) const {
   // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
   const Duration doubt = std::min(second_rtt - min_rtt, min_rtt);
-  const Duration credible_delay = std::max({(min_rtt - doubt) / 2, usual_delay, sustained_delay});
+  const Duration credible_delay = std::max({std::min((min_rtt - doubt) / 2, usual_delay + kDelayJitter + idle_duration / kTrustDivisor), usual_delay, sustained_delay});
   const Duration delay = std::min({get_base_delay(), credible_delay, bounds->get_width() / 2});
-  return {bounds->lower + delay, bounds->upper - delay};
+  return {has_idle_inbound ? bounds->upper - delay : bounds->lower + delay, bounds->upper - delay};
 }
 
 bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount &&
@@ -54,16 +56,14 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   if (rtt + kRttJitter < min_rtt) {
     idle_delay = rtt / 2;
     confirmation_count = 0;
-    constant_rtt_time = kNever;
-    distance = {};
+    idle_duration = {};
   }
   if (now != min_rtt_time) second_rtt = std::min(second_rtt, std::max(min_rtt, rtt));
   if (rtt < min_rtt) min_rtt_time = now;
   min_rtt = std::min(min_rtt, rtt);
   idle_delay = std::min(idle_delay, rtt / 2);
-  const bool is_idle = rtt <= min_rtt + kRttJitter;
-  constant_rtt_time = is_idle ? std::min(constant_rtt_time, now) : kNever;
-  if (!is_idle) return;
+  if (rtt > min_rtt + kRttJitter) return;
+  if (confirmation_count > 0) idle_duration += std::min(now - sample_time, kMaxSampleInterval);
   const Duration midpoint = trip_bounds.get_midpoint();
   if (!idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) confirmation_count = 0;
   // One answer can report several packets.
@@ -127,11 +127,12 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.update_min_rtt(bounds, now);
   route.sample_time = now;
-  if (baseline.may_be_longer && baseline.max_inbound_excess == Duration{}) {
-    const Duration duration = now - std::min(route.constant_rtt_time, now);
-    route.distance = std::max(route.distance, duration / kDistanceDivisor);
-  }
-  route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) + route.distance;
+  route.has_idle_inbound =
+      baseline.max_inbound_excess == Duration{} && baseline.max_outbound_excess > Duration{} && !route.is_mixed &&
+      (route.has_idle_inbound || std::chrono::abs((bounds.get_width() - baseline.max_outbound_excess) / 2 - baseline.max_base_delay) <= kDelayJitter);
+  route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) +
+      (baseline.may_be_longer ? route.idle_duration / kTrustDivisor : Duration{});
+  usual_delay_ = std::min(usual_delay_, baseline.max_base_delay);
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
@@ -225,6 +226,8 @@ OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) co
     likely = likely.narrow_to(route.get_likely_range(usual_delay_));
     has_recent_route |= !route.is_mixed && update_time_ - route.sample_time < kRouteLifetime;
   }
+  const auto is_supported = [](const Route& route) { return route.has_idle_inbound; };
+  if (std::ranges::any_of(routes, is_supported)) return likely;
   if (routes.empty() || routes.front().is_mixed ||
       (!routes.front().is_confirmed() && routes.front().sustained_delay == Duration{})) {
     const Duration midpoint = estimate_->proven.get_midpoint();

@@ -23,8 +23,9 @@ struct RouteBaseline {
   bool may_be_longer = false;
   /// The route may be shorter, so `max_base_delay` leaves room for a queue.
   bool may_be_shorter = true;
-  /// By how much a queue or a detour may have made the answer slower than the request.
+  /// By how much a queue or a detour may have made each direction slower than the other.
   Duration max_inbound_excess{};
+  Duration max_outbound_excess{};
   /// The answer took another route than the request, so the directions may differ by any delay.
   bool is_mixed = false;
   /// The RTT without queues, if it is known from measurements that met none. Otherwise 0.
@@ -89,12 +90,13 @@ class OffsetFilter {
     /// Half of `min_rtt`, or less if a faster route shows that one direction had a queue.
     Duration idle_delay{};
     Duration max_base_delay{};
-    /// Since when every round trip has taken `min_rtt`, and what that adds to `max_base_delay`.
-    TimePoint constant_rtt_time = kNever;
-    Duration distance{};
+    /// For how long round trips have taken about `min_rtt`.
+    Duration idle_duration{};
     /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after it.
     std::optional<Duration> inbound_excess;
     Duration unexplained_delay{};
+    /// An outbound queue that the links have measured has explained an RTT.
+    bool has_idle_inbound = false;
     Duration sustained_delay{};
     /// The midpoint of the last round trip that took about `min_rtt`, widened by drift.
     OffsetRange idle_offset;
