@@ -13,9 +13,6 @@
 
 namespace roamlink {
 
-/// The base delay of a cellular link.
-inline constexpr Duration kUsualLinkDelay = 35ms;
-
 /// What one round trip to a server shows of a link.
 struct LinkDelays {
   /// The RTT without queues, if it is not the lowest one: that included a queue, or both directions
@@ -75,7 +72,7 @@ class DeviceClock {
 
   struct Server {
     ServerId id{};
-    OffsetFilter filter{kUsualLinkDelay};
+    OffsetFilter filter{kUsualLinkDelay, Duration::max()};
     std::optional<Duration> max_error;
     TimePoint sample_time;
     TimePoint step_time = kDistantPast;

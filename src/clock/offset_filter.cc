@@ -26,22 +26,26 @@ Duration OffsetFilter::Route::get_base_delay() const {
   return std::max(std::min({idle_delay, max_base_delay, unexplained_delay}), sustained_delay);
 }
 
-OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay) const {
+OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay, Duration max_doubt) const {
+  Duration delay = std::min(get_base_delay(), bounds->get_width() / 2);
+  max_doubt = std::clamp(delay - std::max(usual_delay, sustained_delay), {}, max_doubt);
   // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
-  const Duration doubt = std::min(second_rtt - min_rtt, min_rtt);
-  const Duration credible_delay = std::max({std::min((min_rtt - doubt) / 2, usual_delay + kDelayJitter + idle_duration / kTrustDivisor), usual_delay, sustained_delay});
-  const Duration delay = std::min({get_base_delay(), credible_delay, bounds->get_width() / 2});
-  return {has_idle_inbound ? bounds->upper - delay : bounds->lower + delay, bounds->upper - delay};
+  const Duration doubt = std::max((second_rtt - min_rtt) / 2, max_doubt - kDelayJitter - idle_duration / kTrustDivisor);
+  if (!is_verified) delay -= std::min(doubt, max_doubt);
+  return {bounds->lower + delay, bounds->upper - delay};
 }
 
 bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount &&
          min_rtt / 2 <= get_base_delay() + kAsymmetryMargin; }
 
-void OffsetFilter::Route::limit_idle_delay(const OffsetRange& likely) {
+void OffsetFilter::Route::compare_with_faster_routes(const OffsetRange& likely) {
   // A route that has had a queue in every round trip is faster in the other direction. That delay
   // is kept, because the faster routes may be gone, and their ranges then widen.
   const Duration max_delay = std::min(likely.upper - bounds->lower, bounds->upper - likely.lower);
   if (max_delay + kAsymmetryMargin < idle_delay) idle_delay = std::max(max_delay, Duration{});
+  // It has met no queue if it agrees with them.
+  const Duration min_delay = std::min(likely.lower - bounds->lower, bounds->upper - likely.upper);
+  is_verified |= min_delay + kRttJitter >= min_rtt / 2;
 }
 
 bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
@@ -57,6 +61,7 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
     idle_delay = rtt / 2;
     confirmation_count = 0;
     idle_duration = {};
+    is_verified = false;
   }
   if (now != min_rtt_time) second_rtt = std::min(second_rtt, std::max(min_rtt, rtt));
   if (rtt < min_rtt) min_rtt_time = now;
@@ -104,7 +109,7 @@ bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Durati
   const Duration max_error = kAsymmetryMargin + kDelayJitter;
   const OffsetRange supported_range = estimate_->likely + OffsetRange{-max_error, max_error};
   return !get_credible_range().overlaps(bounds) ||
-         (route.shows_step(bounds) && supported_range.overlaps(route.idle_offset) &&
+         (route.shows_step(bounds) && (&route == &routes_.front() || supported_range.overlaps(route.idle_offset)) &&
           !estimate_->likely.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) ||
          (is_idle && !supported_range.overlaps({midpoint, midpoint}));
 }
@@ -127,12 +132,9 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.update_min_rtt(bounds, now);
   route.sample_time = now;
-  route.has_idle_inbound =
-      baseline.max_inbound_excess == Duration{} && baseline.max_outbound_excess > Duration{} && !route.is_mixed &&
-      (route.has_idle_inbound || std::chrono::abs((bounds.get_width() - baseline.max_outbound_excess) / 2 - baseline.max_base_delay) <= kDelayJitter);
   route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) +
-      (baseline.may_be_longer ? route.idle_duration / kTrustDivisor : Duration{});
-  usual_delay_ = std::min(usual_delay_, baseline.max_base_delay);
+      (baseline.may_be_longer && baseline.max_inbound_excess == Duration{} ? route.idle_duration / kTrustDivisor : Duration{});
+  usual_delay_ = std::min(usual_delay_, std::max(baseline.max_base_delay, kUsualLinkDelay));
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
@@ -143,7 +145,7 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   const auto faster_routes = std::span(routes_).first(&sorted_route - routes_.data());
   if (!faster_routes.empty() && faster_routes.front().is_confirmed() &&
       faster_routes.front().min_rtt < sorted_route.min_rtt)
-    sorted_route.limit_idle_delay(compute_likely_range(faster_routes));
+    sorted_route.compare_with_faster_routes(compute_likely_range(faster_routes));
   estimate_->likely = compute_likely_range(routes_);
   return {has_stepped, sorted_route.get_base_delay(), sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
 }
@@ -223,11 +225,9 @@ OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) co
   bool has_recent_route = false;
   for (const Route& route : routes) {
     if (!route.bounds || (route.is_mixed && has_recent_route)) continue;
-    likely = likely.narrow_to(route.get_likely_range(usual_delay_));
+    likely = likely.narrow_to(route.get_likely_range(usual_delay_, max_doubt_));
     has_recent_route |= !route.is_mixed && update_time_ - route.sample_time < kRouteLifetime;
   }
-  const auto is_supported = [](const Route& route) { return route.has_idle_inbound; };
-  if (std::ranges::any_of(routes, is_supported)) return likely;
   if (routes.empty() || routes.front().is_mixed ||
       (!routes.front().is_confirmed() && routes.front().sustained_delay == Duration{})) {
     const Duration midpoint = estimate_->proven.get_midpoint();
@@ -236,7 +236,7 @@ OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) co
   // If a faster route disagrees before it is confirmed, either of the two may have met a queue.
   for (const Route& route : routes) {
     if (!route.bounds || route.is_mixed || route.min_rtt >= routes.front().min_rtt) continue;
-    const OffsetRange range = estimate_->proven.narrow_to(route.get_likely_range(usual_delay_));
+    const OffsetRange range = estimate_->proven.narrow_to(route.get_likely_range(usual_delay_, max_doubt_));
     likely = {std::min(likely.lower, range.upper), std::max(likely.upper, range.lower)};
   }
   return likely;

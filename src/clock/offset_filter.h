@@ -11,6 +11,8 @@ namespace roamlink {
 
 /// What jitter adds to the delay of one direction.
 inline constexpr Duration kDelayJitter = 5ms;
+/// The base delay of a cellular link.
+inline constexpr Duration kUsualLinkDelay = 35ms;
 /// The error of an offset that was measured over a route whose directions differ by 30 ms.
 inline constexpr Duration kAsymmetryMargin = 15ms;
 
@@ -57,8 +59,10 @@ class OffsetFilter {
     kDisjoint,  ///< A clock has stepped. The filter is unchanged.
   };
 
-  /// A base delay above `usual_delay` is in doubt until its RTT recurs.
-  explicit OffsetFilter(Duration usual_delay) : usual_delay_(usual_delay) {}
+  /// Up to `max_doubt` of a base delay above `usual_delay`, or above the lowest `max_base_delay`,
+  /// does not count until its RTT recurs or a faster route confirms it.
+  OffsetFilter(Duration usual_delay, Duration max_doubt)
+      : usual_delay_(usual_delay), max_doubt_(max_doubt) {}
 
   /// The width of `bounds` is the RTT, and its upper bound comes from a packet over `inbound_route`.
   Result add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline, TimePoint now,
@@ -80,6 +84,7 @@ class OffsetFilter {
     std::uint64_t key = 0;
     std::uint64_t inbound_route = 0;  ///< Of the last answer.
     bool is_mixed = false;
+    bool is_verified = false;  ///< A faster route has shown that `min_rtt` includes no queue.
     std::uint8_t confirmation_count = 0;  ///< Of `idle_offset`.
     std::optional<OffsetRange> bounds;
     TimePoint sample_time;
@@ -95,8 +100,6 @@ class OffsetFilter {
     /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after it.
     std::optional<Duration> inbound_excess;
     Duration unexplained_delay{};
-    /// An outbound queue that the links have measured has explained an RTT.
-    bool has_idle_inbound = false;
     Duration sustained_delay{};
     /// The midpoint of the last round trip that took about `min_rtt`, widened by drift.
     OffsetRange idle_offset;
@@ -105,12 +108,12 @@ class OffsetFilter {
     Duration slowdown_delay{};
 
     [[nodiscard]] Duration get_base_delay() const;
-    [[nodiscard]] OffsetRange get_likely_range(Duration usual_delay) const;
+    [[nodiscard]] OffsetRange get_likely_range(Duration usual_delay, Duration max_doubt) const;
     /// Returns whether `trip_bounds` has this route's idle RTT, but not its offset.
     [[nodiscard]] bool shows_step(const OffsetRange& trip_bounds) const;
     [[nodiscard]] bool is_confirmed() const;
     /// `likely` is the range of the faster routes.
-    void limit_idle_delay(const OffsetRange& likely);
+    void compare_with_faster_routes(const OffsetRange& likely);
     void update_min_rtt(const OffsetRange& trip_bounds, TimePoint now);
     /// `likely` is the filter's range before the round trip.
     void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,
@@ -130,6 +133,7 @@ class OffsetFilter {
   TimePoint update_time_{};  ///< The time for which all stored ranges hold.
   DriftRange drift_;
   Duration usual_delay_;
+  Duration max_doubt_;
 };
 
 }  // namespace roamlink

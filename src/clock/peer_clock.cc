@@ -16,6 +16,8 @@ constexpr std::uint8_t kInitialRoundTripCount = 3;
 constexpr Duration kReportInterval = 10s;
 // The interval while the offset is in doubt, in which devices measure their servers again.
 constexpr Duration kMinReportInterval = 4s;
+// Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
+constexpr Duration kQueueDirectionLifetime = 5s;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -92,9 +94,22 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     ++round_trip_count_;
   }
   is_bounded_ = true;
+  record_queue_direction(upper - lower, baseline);
   is_unverified_ = false;
   update_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseline) {
+  if (baseline.max_inbound_excess > Duration{}) {
+    idle_inbound_end_time_ = kDistantPast;
+  } else if (baseline.max_outbound_excess > Duration{} && !baseline.is_mixed) {
+    const Duration delay = (rtt - baseline.max_outbound_excess) / 2;
+    const bool is_explained = std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
+    if (is_explained) inbound_delay_ = baseline.max_base_delay;
+    if (is_explained || arrival_time_ < idle_inbound_end_time_)
+      idle_inbound_end_time_ = arrival_time_ + kQueueDirectionLifetime;
+  }
 }
 
 void PeerClock::handle_peer_discontinuity() {
@@ -106,6 +121,7 @@ void PeerClock::handle_peer_discontinuity() {
   distrusts_servers_ = false;
   is_bounded_ = false;
   has_discontinuity_ = true;
+  idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
 }
 
@@ -200,7 +216,9 @@ void PeerClock::update_offset() {
   if (!measured) return;
   if (compared_sample_count_ != device_.get_sample_count()) update_common_offsets();
   const OffsetRange bounds = apply_reference(measured->proven);
-  const auto [proven, likely] = apply_servers({bounds, bounds.narrow_to(measured->likely)});
+  auto [proven, likely] = apply_servers({bounds, bounds.narrow_to(measured->likely)});
+  if (!server_offset_ && arrival_time_ < idle_inbound_end_time_)
+    likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
 }

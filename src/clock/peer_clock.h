@@ -67,6 +67,9 @@ class PeerClock {
   [[nodiscard]] bool needs_report(TimePoint now) const;
 
  private:
+  /// With a longer queue in every round trip, frames look late in spite of the error.
+  static constexpr Duration kMaxDoubt = 60ms;
+
   /// Distrusts the offsets of both devices, which may not have noticed the step.
   void record_step();
   void discard_peer_reference();
@@ -75,11 +78,14 @@ class PeerClock {
   /// These narrow the ranges of the connection's own packets.
   [[nodiscard]] OffsetRange apply_reference(const OffsetRange& proven);
   [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
+  /// Without a common clock, inbound packets give the offset if only the outbound direction has a
+  /// queue. Records whether the links' measurements and the round trip of `rtt` show that.
+  void record_queue_direction(Duration rtt, const RouteBaseline& baseline);
   void update_offset();
 
   DeviceClock& device_;
   TimePoint handshake_time_;
-  OffsetFilter filter_{2 * kUsualLinkDelay};  ///< Of the local time minus the peer's, as are all offsets here.
+  OffsetFilter filter_{2 * kUsualLinkDelay, kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
 
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;
@@ -100,6 +106,9 @@ class PeerClock {
   Duration max_error_ = kAsymmetryMargin;  ///< By which `offset_` can be too high.
   TimePoint round_trip_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
+  /// The base delay of inbound packets, and until when they are known to meet no queue.
+  Duration inbound_delay_{};
+  TimePoint idle_inbound_end_time_ = kDistantPast;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.

@@ -168,7 +168,8 @@ class CallModel {
   [[nodiscard]] RouteBaseline get_baseline() const {
     RouteBaseline baseline{
         .route = speaker.link_route << 32 | listener.link_route,
-        .max_inbound_excess = Duration(speaker.delays.asymmetry.max_uplink_excess) + listener.delays.asymmetry.max_downlink_excess};
+        .max_inbound_excess = Duration(speaker.delays.asymmetry.max_uplink_excess) + listener.delays.asymmetry.max_downlink_excess,
+ .max_outbound_excess = Duration(listener.delays.asymmetry.max_uplink_excess) + speaker.delays.asymmetry.max_downlink_excess};
     if (speaker.lowest_rtt != Duration::max() && listener.lowest_rtt != Duration::max()) {
       baseline.may_be_longer = pool_kind_ != PoolKind::kCommonServers;
       baseline.may_be_shorter = is_direct;

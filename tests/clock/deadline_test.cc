@@ -64,7 +64,7 @@ TEST_P(DeadlineTest, SlowPathLosesNoFrameInAnHourOfDrift) {
 TEST_P(DeadlineTest, MarginIsSmallOnAFastPathAndBoundedOnASlowOne) {
   for (const auto& [delay, max_margin] : {std::pair{0ms, 7ms}, std::pair{150ms, 20ms}}) {
     const auto model = make_idle_model(GetParam(), delay);
-    model->run_call(10s);
+    model->run_call(30s);
     EXPECT_LE(model->get_peer_clock().get_deadline_margin(), max_margin);
     EXPECT_LE(model->get_peer_clock().get_peer_margin(), 16ms);
   }

@@ -76,7 +76,7 @@ TEST(PeerClockTest, RouteThatWasOnlyMeasuredInAQueueDoesNotMoveTheOffset) {
 TEST(PeerClockTest, MixedRoundTripsDoNotMoveAnOffsetThatASymmetricOneSupports) {
   for (const auto& [outbound_delay, inbound_delay] : {std::pair{10ms, 92ms}, std::pair{92ms, 10ms}}) {
     ClockPair pair;
-    for (int round = 0; round < 2; ++round) pair.exchange_packets(92ms, 92ms);
+    for (int round = 0; round < 12; ++round) pair.exchange_packets(92ms, 92ms);
     for (int round = 0; round < 20; ++round) {
       pair.exchange_packets(outbound_delay, inbound_delay, {.is_mixed = true});
       EXPECT_GE(pair.measure_max_age(92ms), 92ms) << round;
@@ -103,7 +103,7 @@ TEST(PeerClockTest, DrainingQueueMakesNoFrameLateBeforeTheNextRoundTrip) {
 TEST(PeerClockTest, FallOfTheInboundDelayIsNoStep) {
   ClockPair pair;
   for (int round = 0; round < 5; ++round) pair.exchange_packets(70ms, 70ms);
-  pair.exchange_packets(70ms, 20ms, {.route = 1, .max_base_delay = 20ms});
+  pair.exchange_packets(70ms, 20ms, {.route = 1, .max_base_delay = 45ms});
   EXPECT_LT(pair.measure_max_age(20ms), 65ms);
 }
 
