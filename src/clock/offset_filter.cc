@@ -143,9 +143,9 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   });
   Route& sorted_route = ensure_route(baseline);
   const auto faster_routes = std::span(routes_).first(&sorted_route - routes_.data());
-  if (!faster_routes.empty() && faster_routes.front().is_confirmed() &&
-      faster_routes.front().min_rtt < sorted_route.min_rtt)
-    sorted_route.compare_with_faster_routes(compute_likely_range(faster_routes));
+  const bool has_faster_route = !faster_routes.empty() && faster_routes.front().is_confirmed() &&
+                                faster_routes.front().min_rtt < sorted_route.min_rtt;
+  sorted_route.compare_with_faster_routes(has_faster_route ? compute_likely_range(faster_routes) : estimate_->proven);
   estimate_->likely = compute_likely_range(routes_);
   return {has_stepped, sorted_route.get_base_delay(), sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
 }

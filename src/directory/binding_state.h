@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "clock/device_clock.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -60,8 +61,9 @@ class BindingState {
   [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
   /// Returns the RTT without queues: the lowest sample, or `LinkDelays::base_rtt`.
   /// Returns `Duration::max()` before the first sample.
-  [[nodiscard]] Duration get_min_rtt() const { return base_rtt_.value_or(lowest_rtt_); }
-  void set_base_rtt(std::optional<Duration> rtt) { base_rtt_ = rtt; }
+  [[nodiscard]] Duration get_min_rtt() const { return delays_.base_rtt.value_or(lowest_rtt_); }
+  [[nodiscard]] const LinkDelays& get_delays() const { return delays_; }
+  void set_delays(const LinkDelays& delays) { delays_ = delays; }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.
@@ -80,7 +82,7 @@ class BindingState {
   std::optional<Duration> smoothed_rtt_;
   Duration rtt_variation_{};
   Duration lowest_rtt_ = Duration::max();
-  std::optional<Duration> base_rtt_;
+  LinkDelays delays_;
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;
 };

@@ -42,7 +42,9 @@ struct LinkReachability {
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
   Duration queueing_delay{};
   TimePoint sample_send_time = kDistantPast;  ///< Of the request that measured `queueing_delay`.
-  LinkDelays delays;  ///< Of the last round trip to a relay. Raises no event.
+  /// The largest over the relays that answer, and the least queue. They raise no event.
+  LinkAsymmetry asymmetry;
+  Duration min_downlink_queue{};
   /// When a relay was last found to have lost the binding, as in a restart.
   TimePoint rebind_time = kDistantPast;
 };

@@ -190,7 +190,8 @@ void LinkBindings::restart_bindings(TimePoint now) {
   reachability_.server_rtt.reset();
   reachability_.min_server_rtt = reachability_.sustained_server_rtt = {};
   sustained_rtt_ = {};
-  reachability_.delays = {};
+  reachability_.asymmetry = {};
+  reachability_.min_downlink_queue = {};
   clock_route_ = pool_.next_clock_route++;
   reachability_.reflexive_addresses.clear();
   reachability_.has_symmetric_nat = false;
@@ -460,9 +461,7 @@ void LinkBindings::sample_clock(Slot& slot, const BindResponse& response, TimePo
   if (response.status == BindStatus::kChallenge) return;
   const std::optional<LinkDelays> delays = context_.get_clock().add_sample(
       slot.binding.server, clock_route_, send_time, response.time, now);
-  if (!delays) return;
-  reachability_.delays = *delays;
-  slot.state.set_base_rtt(delays->base_rtt);
+  if (delays) slot.state.set_delays(*delays);
 }
 
 void LinkBindings::update_sustained_rtt(Duration rtt, TimePoint now) {
@@ -484,8 +483,15 @@ void LinkBindings::update_delays() {
   reachability_.server_rtt = nearest.state.get_smoothed_rtt();
   reachability_.min_server_rtt = nearest.state.get_min_rtt();
   using ExtraDelay = decltype(RelayBinding::extra_delay);
+  auto& [uplink_excess, downlink_excess] = reachability_.asymmetry = {};
+  reachability_.min_downlink_queue = nearest.state.get_delays().min_downlink_queue;
   for (Slot& slot : slots_) {
     if (!slot.state.is_answering()) continue;
+    // A queue on the way to only some relays may be on the way to a peer too.
+    const LinkDelays& delays = slot.state.get_delays();
+    uplink_excess = std::max(uplink_excess, delays.asymmetry.max_uplink_excess);
+    downlink_excess = std::max(downlink_excess, delays.asymmetry.max_downlink_excess);
+    reachability_.min_downlink_queue = std::min(reachability_.min_downlink_queue, delays.min_downlink_queue);
     const Duration extra_delay = (slot.state.get_min_rtt() - nearest.state.get_min_rtt()) / 2;
     slot.binding.extra_delay =
         std::chrono::floor<ExtraDelay>(std::min<Duration>(extra_delay, ExtraDelay::max()));
@@ -555,7 +561,8 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .sustained_server_rtt = reachability_.sustained_server_rtt,
                            .queueing_delay = reachability_.queueing_delay,
                            .sample_send_time = reachability_.sample_send_time,
-                           .delays = reachability_.delays,
+                           .asymmetry = reachability_.asymmetry,
+ .min_downlink_queue = reachability_.min_downlink_queue,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
     if (!is_advertised(slot)) continue;

@@ -229,7 +229,7 @@ void UplinkForwarder::protect_own_voice(LinkId uplink, TimePoint now) {
   // A lower outbound rate cannot shorten the downlink's part of the delay.
   const Duration delay = awaits_sample
                              ? now - cut_time
-                             : reachability.queueing_delay - reachability.delays.min_downlink_queue;
+                             : reachability.queueing_delay - reachability.min_downlink_queue;
   outbound_limiter_.adapt_rate(has_recent_sample ? std::max(delay, Duration{}) : Duration{},
                                has_timely_frames, now);
   context_.directory.refresh_bindings(uplink, now);

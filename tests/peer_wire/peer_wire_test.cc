@@ -46,13 +46,17 @@ TEST(RealtimePayloadTest, VoicePacketAddsAtMost32Bytes) {
 
 TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
   const Bytes blob{1, 2, 3};
+  const ClockReport report{{ClockSource::kReference, 0xffffff, 250us, 0ms, 0ms},
+ {make_clock_source(ServerId{65535}), 0, 1h, 1h, 1h}};
   const Bytes encoded =
       encode_payload({.sender_link = LinkId{15},
                       .timestamp = 0xfffff,
                       .is_urgent = true,
                       .ends_talkspurt = true,
-                      .clock_epoch = UINT64_MAX,
-                      .link_excess = LinkExcess{85ms, 0ms, 1h},
+                      .requests_clock_report = true,
+ .clock_epoch = UINT64_MAX,
+ .link_asymmetry = {85ms, 65535ms},
+ .clock_report = report,
                       .challenge = ChallengeToken{7},
                       .responses = {{ChallengeToken{8}, 255ms}},
                       .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}},
@@ -67,12 +71,30 @@ TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
   EXPECT_EQ(decoded->sender_link, LinkId{15});
   EXPECT_EQ(decoded->feedback->arrivals[0].age, 17ms);
   EXPECT_EQ(decoded->clock_epoch, UINT64_MAX);
-  EXPECT_EQ(decoded->link_excess, (LinkExcess{85ms, 0ms, 65535ms}));
+  EXPECT_EQ(decoded->link_asymmetry, (LinkAsymmetry{85ms, 65535ms}));
+  EXPECT_EQ(decoded->clock_report, report);
+  EXPECT_TRUE(decoded->requests_clock_report);
   EXPECT_EQ(decoded->frames[0].age, 2s);
   EXPECT_THAT(decoded->frames[0].payload, ElementsAreArray(blob));
   for (std::size_t size = 0; size < encoded.size(); ++size) {
     EXPECT_FALSE(decode_realtime_payload(ByteView(encoded).first(size))) << size;
   }
+}
+
+TEST(ServerTimeTest, RoundsTheErrorUpAndOmitsALargeOne) {
+  const auto transcode_time = [](const ServerTime& time) {
+    std::array<std::uint8_t, 7> buffer{};
+    ByteWriter writer(buffer);
+    encode_server_time(time, writer);
+    ByteReader reader(buffer);
+    const ServerTime decoded = decode_server_time(reader);
+    EXPECT_TRUE(reader.is_complete());
+    return decoded;
+  };
+  constexpr Duration kTime = 1'800'000'000s;
+  EXPECT_EQ(transcode_time({kTime + 249us, 1us}), (ServerTime{kTime, 250us}));
+  EXPECT_EQ(transcode_time({kTime, 64ms}), ServerTime{kTime});
+  EXPECT_EQ(transcode_time({kTime}), ServerTime{kTime});
 }
 
 TEST(CandidateSetTest, RoundTrips) {

@@ -102,7 +102,8 @@ class RelayClientTest : public ::testing::Test {
       send_times_.push_back(now_);
       sent_byte_count_ += kIpv4HeaderSize + datagram.payload.size();
       if (is_blocked(datagram.route.remote)) continue;
-      in_flight_.emplace(now_ + get_delay(datagram.route.remote),
+      const ServerId server = context_.get_pool_map().find_relay(datagram.route.remote).value();
+      in_flight_.emplace(now_ + get_delay(datagram.route.remote) + extra_uplink_delays_[server],
                          [this, datagram, source = translate_source(datagram.route.remote)] {
                            deliver_to_relay(datagram.route.remote, source, datagram.payload);
                          });
@@ -187,6 +188,7 @@ class RelayClientTest : public ::testing::Test {
   std::multimap<TimePoint, std::function<void()>> in_flight_;
   Duration one_way_delay_ = 30ms;
   std::map<ServerId, Duration> extra_delays_;
+  std::map<ServerId, Duration> extra_uplink_delays_;
   std::vector<SocketAddress> local_addresses_{parse_address("10.0.0.2:4000")};
   SocketAddress public_address_ = parse_address("198.51.100.1:5000");
   Duration mapping_timeout_ = 30s;
@@ -199,14 +201,13 @@ class RelayClientTest : public ::testing::Test {
   std::size_t received_packet_count_ = 0;
 };
 
-TEST_F(RelayClientTest, DelayExcessCoversEveryRelay) {
+TEST_F(RelayClientTest, AsymmetryCoversEveryRelay) {
   add_link();
   run_for(1s);
-  extra_delays_[ServerId{1}] = 40ms;
+  extra_uplink_delays_[ServerId{1}] = 40ms;
   run_for(5s);
-  const DelayExcess& excess = get_reachability().delay_excess;
-  EXPECT_NEAR(excess.uplink.max / 1ms, 40, 1);
-  EXPECT_EQ(excess.uplink.min, 0ms);
+  EXPECT_NEAR(get_reachability().asymmetry.max_uplink_excess.count(), 40, 3);
+  EXPECT_EQ(get_reachability().asymmetry.max_downlink_excess.count(), 0);
 }
 
 TEST_F(RelayClientTest, AdvertisesEveryHomeRelayAtOnceAndProvesThemInThreeOneWayDelays) {

@@ -83,7 +83,7 @@ void PacketSender::stamp_payload(const SupervisedLink& link, RealtimePayload& pa
   payload.clock_report.clear();
   payload.link_asymmetry = payload.responses.empty()
           ? LinkAsymmetry{}
-          : context_.directory.get_reachability(link.get_id()).delays.asymmetry;
+          : context_.directory.get_reachability(link.get_id()).asymmetry;
 }
 
 void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) {

@@ -69,7 +69,7 @@ PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, 
   LinkAsymmetry& remote = peer_asymmetries_.at(to_underlying(payload.sender_link));
   if (!payload.responses.empty()) remote = payload.link_asymmetry;
   if (!payload.responses.empty() || payload.feedback) {
-    const LinkAsymmetry& local = context_.directory.get_reachability(packet.link).delays.asymmetry;
+    const LinkAsymmetry& local = context_.directory.get_reachability(packet.link).asymmetry;
     paths_.set_link_excess({Duration(remote.max_uplink_excess) + local.max_downlink_excess,
                             Duration(local.max_uplink_excess) + remote.max_downlink_excess});
   }
