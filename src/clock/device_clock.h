@@ -72,7 +72,7 @@ class DeviceClock {
 
   struct Server {
     ServerId id{};
-    OffsetFilter filter{kUsualLinkDelay, Duration::max()};
+    OffsetFilter filter{kUsualLinkDelay, Duration{}};
     std::optional<Duration> max_error;
     TimePoint sample_time;
     TimePoint step_time = kDistantPast;

@@ -28,11 +28,15 @@ Duration OffsetFilter::Route::get_base_delay() const {
 
 OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay, Duration max_doubt) const {
   Duration delay = std::min(get_base_delay(), bounds->get_width() / 2);
-  max_doubt = std::clamp(delay - std::max(usual_delay, sustained_delay), {}, max_doubt);
-  // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
-  const Duration doubt = std::max((second_rtt - min_rtt) / 2, max_doubt - kDelayJitter - idle_duration / kTrustDivisor);
-  if (!is_verified) delay -= std::min(doubt, max_doubt);
-  return {bounds->lower + delay, bounds->upper - delay};
+  if (!is_verified) {
+    const Duration unusual_delay = std::max(delay - std::max(usual_delay, sustained_delay), {});
+    const Duration trust = kDelayJitter + idle_duration / kTrustDivisor * std::max(delay / (2 * kUsualLinkDelay), std::int64_t{1});
+    // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
+    delay -= std::max(std::min((second_rtt - min_rtt) / 2, unusual_delay),
+                      std::min(unusual_delay, max_doubt) - trust);
+  }
+  const Duration upper = bounds->upper - delay;
+  return {std::clamp(held_lower, bounds->lower + delay, upper), upper};
 }
 
 bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount &&
@@ -102,6 +106,19 @@ OffsetRange OffsetFilter::get_credible_range() const {
   return estimate_->proven.narrow_to(estimate_->likely + OffsetRange{-kRttJitter, kRttJitter});
 }
 
+void OffsetFilter::Route::update_held_lower(const OffsetRange& trip_bounds,
+                                            std::optional<Duration> likely_lower) {
+  const Duration change = trip_bounds.lower - std::exchange(last_lower, trip_bounds.lower);
+  if (!is_confirmed() || !bounds || !likely_lower || trip_bounds.get_width() <= min_rtt + kRttJitter ||
+      std::chrono::abs(change) > kDelayJitter) {
+    plateau_start.reset();
+    return;
+  }
+  if (!plateau_start) plateau_start = {trip_bounds.lower, *likely_lower};
+  // Drift that lowers the offset lowers the bounds of a constant delay as well.
+  held_lower = plateau_start->offset + std::min(trip_bounds.lower - plateau_start->bound, {});
+}
+
 bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const {
   if (!estimate_) return false;
   const Duration midpoint = bounds.get_midpoint();
@@ -125,17 +142,20 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     route.idle_delay = route.min_rtt / 2;  // The step may have passed for a queue.
   }
   route.inbound_route = inbound_route;
-  // A queue may have drained since its measurement, so each is subtracted from only one round trip.
-  if (std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess)
-    route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
-  if (!baseline.may_be_shorter)
-    route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.update_min_rtt(bounds, now);
   route.sample_time = now;
+  // A queue may have drained since its measurement, so each is subtracted from only one round trip.
+  if (bounds.get_width() <= route.min_rtt + kRttJitter &&
+      std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess) {
+    route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
+  }
+  if (!baseline.may_be_shorter)
+    route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) +
       (baseline.may_be_longer && baseline.max_inbound_excess == Duration{} ? route.idle_duration / kTrustDivisor : Duration{});
   usual_delay_ = std::min(usual_delay_, std::max(baseline.max_base_delay, kUsualLinkDelay));
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
+  route.update_held_lower(bounds, estimate_ ? std::optional(estimate_->likely.lower) : std::nullopt);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
   std::ranges::sort(routes_, {}, [](const Route& each) {
@@ -164,6 +184,8 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
     estimate_->proven.lower -= shift;
     for (Route& each : routes_) {
       if (each.bounds) each.bounds->lower -= shift;
+      each.held_lower -= shift;
+      each.plateau_start.reset();
     }
   }
   Duration decrease{};
@@ -190,6 +212,7 @@ void OffsetFilter::discard_bounds() {
   estimate_.reset();
   for (Route& route : routes_) {
     route.bounds.reset();
+    route.held_lower = kDistantPast.time_since_epoch();
     route.confirmation_count = 0;
   }
 }
@@ -207,6 +230,7 @@ void OffsetFilter::apply_drift(TimePoint now) {
   for (Route& route : routes_) {
     if (route.bounds) route.bounds = *route.bounds + change;
     route.idle_offset = route.idle_offset + change;
+    route.held_lower += change.lower;
   }
 }
 

@@ -59,8 +59,8 @@ class OffsetFilter {
     kDisjoint,  ///< A clock has stepped. The filter is unchanged.
   };
 
-  /// Up to `max_doubt` of a base delay above `usual_delay`, or above the lowest `max_base_delay`,
-  /// does not count until its RTT recurs or a faster route confirms it.
+  /// A base delay above `usual_delay`, or above the lowest `max_base_delay`, does not count until its
+  /// RTT recurs or a faster route confirms it. Up to `max_doubt` of it must also last.
   OffsetFilter(Duration usual_delay, Duration max_doubt)
       : usual_delay_(usual_delay), max_doubt_(max_doubt) {}
 
@@ -80,6 +80,11 @@ class OffsetFilter {
   [[nodiscard]] std::optional<OffsetEstimate> get_estimate(TimePoint now) const;
 
  private:
+  struct PlateauStart {
+    Duration bound{};   ///< The lower bound of its first round trip.
+    Duration offset{};  ///< The likely lower bound at that time.
+  };
+
   struct Route {
     std::uint64_t key = 0;
     std::uint64_t inbound_route = 0;  ///< Of the last answer.
@@ -106,6 +111,11 @@ class OffsetFilter {
     /// Since when both directions have exceeded the base delay, and their lowest delay since.
     TimePoint slowdown_time = kNever;
     Duration slowdown_delay{};
+    /// While round trips meet a constant delay on the side of the lower bound, `held_lower` keeps the
+    /// likely lower bound from before it.
+    Duration last_lower{};
+    std::optional<PlateauStart> plateau_start;
+    Duration held_lower = kDistantPast.time_since_epoch();
 
     [[nodiscard]] Duration get_base_delay() const;
     [[nodiscard]] OffsetRange get_likely_range(Duration usual_delay, Duration max_doubt) const;
@@ -114,6 +124,7 @@ class OffsetFilter {
     [[nodiscard]] bool is_confirmed() const;
     /// `likely` is the range of the faster routes.
     void compare_with_faster_routes(const OffsetRange& likely);
+    void update_held_lower(const OffsetRange& trip_bounds, std::optional<Duration> likely_lower);
     void update_min_rtt(const OffsetRange& trip_bounds, TimePoint now);
     /// `likely` is the filter's range before the round trip.
     void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,

@@ -87,7 +87,7 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   const Duration lower = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   if (lower > upper) return std::nullopt;
   if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
-  if (filter_.add_round_trip({lower, upper}, baseline, arrival_time_, inbound_route_).is_step)
+  if (filter_.add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline), arrival_time_, inbound_route_).is_step)
     record_step();
   if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
       round_trip_count_ < kInitialRoundTripCount) {
@@ -98,6 +98,17 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   is_unverified_ = false;
   update_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+RouteBaseline PeerClock::add_unmeasured_queue(Duration rtt, RouteBaseline baseline) {
+  if (server_offset_ || arrival_time_ - handshake_time_ > kQueueDirectionLifetime) return baseline;
+  if (baseline.may_be_shorter) {
+    baseline.max_inbound_excess = std::max(baseline.max_inbound_excess, unmeasured_queue_);
+  } else if (!baseline.is_mixed) {
+    const Duration queue = rtt - 2 * baseline.max_base_delay - baseline.max_outbound_excess;
+    unmeasured_queue_ = queue > 2 * kAsymmetryMargin ? queue : Duration{};
+  }
+  return baseline;
 }
 
 void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseline) {
@@ -205,7 +216,7 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.
   if (measured.proven.get_width() < server.proven.get_width() + 2 * kAsymmetryMargin) {
-    const Duration limit = std::max(measured.likely.lower, measured.proven.get_midpoint());
+    const Duration limit = std::max(measured.likely.lower, measured.proven.get_midpoint()) + 2 * kDelayJitter;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);
   }
   return {proven, likely};

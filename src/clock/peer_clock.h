@@ -78,6 +78,9 @@ class PeerClock {
   /// These narrow the ranges of the connection's own packets.
   [[nodiscard]] OffsetRange apply_reference(const OffsetRange& proven);
   [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
+  /// A queue may begin after the links' last measurement. Returns `baseline` with the queue that the
+  /// first relayed round trips show, which a direct path has room for.
+  [[nodiscard]] RouteBaseline add_unmeasured_queue(Duration rtt, RouteBaseline baseline);
   /// Without a common clock, inbound packets give the offset if only the outbound direction has a
   /// queue. Records whether the links' measurements and the round trip of `rtt` show that.
   void record_queue_direction(Duration rtt, const RouteBaseline& baseline);
@@ -109,6 +112,7 @@ class PeerClock {
   /// The base delay of inbound packets, and until when they are known to meet no queue.
   Duration inbound_delay_{};
   TimePoint idle_inbound_end_time_ = kDistantPast;
+  Duration unmeasured_queue_{};
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
