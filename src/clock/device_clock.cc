@@ -44,7 +44,10 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
   const std::optional<OffsetEstimate> before = server.filter.get_estimate(now);
   const OffsetFilter::Result result = server.filter.add_round_trip(bounds, {route}, now);
   const OffsetEstimate after = server.filter.get_estimate(now).value_or(OffsetEstimate{});
+  const std::uint32_t previous_revision = revision_;
   record_change(before, after);
+  if (before && server.reported_lower > after.likely.lower + 2 * kDelayJitter) ++revision_;
+  server.reported_lower = before && revision_ == previous_revision ? std::max(server.reported_lower, {after.likely.lower}) : after.likely.lower;
   server.max_error = time.max_error;
   server.sample_time = now;
   if (result.is_step) handle_step(server, now);

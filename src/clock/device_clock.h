@@ -76,6 +76,8 @@ class DeviceClock {
     std::optional<Duration> max_error;
     TimePoint sample_time;
     TimePoint step_time = kDistantPast;
+    /// The highest likely lower bound since the last change of `revision_`. Peers rely on it.
+    std::optional<Duration> reported_lower;
     std::optional<IdleSample> drift_origin;
 
     void update_drift(const IdleSample& sample);

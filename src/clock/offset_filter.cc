@@ -29,6 +29,7 @@ Duration OffsetFilter::Route::get_base_delay() const {
 OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay, Duration max_doubt) const {
   Duration delay = std::min(get_base_delay(), bounds->get_width() / 2);
   if (!is_verified) {
+    if (has_room_for_queue && !is_confirmed()) usual_delay = kUsualLinkDelay;
     const Duration unusual_delay = std::max(delay - std::max(usual_delay, sustained_delay), {});
     const Duration trust = kDelayJitter + idle_duration / kTrustDivisor * std::max(delay / (2 * kUsualLinkDelay), std::int64_t{1});
     // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
@@ -153,6 +154,8 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) +
       (baseline.may_be_longer && baseline.max_inbound_excess == Duration{} ? route.idle_duration / kTrustDivisor : Duration{});
+  route.has_room_for_queue = baseline.may_be_shorter && baseline.max_base_delay != Duration::max() &&
+                             baseline.max_base_delay > route.min_rtt / 2 + 2 * kAsymmetryMargin;
   usual_delay_ = std::min(usual_delay_, std::max(baseline.max_base_delay, kUsualLinkDelay));
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
   route.update_held_lower(bounds, estimate_ ? std::optional(estimate_->likely.lower) : std::nullopt);

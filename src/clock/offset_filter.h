@@ -90,6 +90,7 @@ class OffsetFilter {
     std::uint64_t inbound_route = 0;  ///< Of the last answer.
     bool is_mixed = false;
     bool is_verified = false;  ///< A faster route has shown that `min_rtt` includes no queue.
+    bool has_room_for_queue = false;  ///< `max_base_delay` is far above its delay.
     std::uint8_t confirmation_count = 0;  ///< Of `idle_offset`.
     std::optional<OffsetRange> bounds;
     TimePoint sample_time;

@@ -94,6 +94,7 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     ++round_trip_count_;
   }
   is_bounded_ = true;
+  may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
   record_queue_direction(upper - lower, baseline);
   is_unverified_ = false;
   update_offset();
@@ -216,7 +217,10 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.
   if (measured.proven.get_width() < server.proven.get_width() + 2 * kAsymmetryMargin) {
-    const Duration limit = std::max(measured.likely.lower, measured.proven.get_midpoint()) + 2 * kDelayJitter;
+    Duration limit = measured.likely.lower;
+    if (measured.likely.get_width() > 2 * kDelayJitter)
+      limit = std::max(limit, measured.proven.get_midpoint());
+    if (may_be_asymmetric_) limit += 2 * kDelayJitter;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);
   }
   return {proven, likely};

@@ -121,6 +121,8 @@ class PeerClock {
   bool distrusts_servers_ = false;
   /// `server_offset_` has jumped, so the next round trip replaces the bounds of earlier packets.
   bool needs_restart_ = false;
+  /// The two directions of the last round trip may have crossed servers at different distances.
+  bool may_be_asymmetric_ = false;
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   /// A packet was faster than all before it, which a step explains as well as a faster route.
   bool is_unverified_ = true;
