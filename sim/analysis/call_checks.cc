@@ -15,6 +15,8 @@ constexpr Duration kMinPathReturn = 2s;
 constexpr Duration kMaxExactAsymmetry = 30ms;
 /// A challenge or its response over IPv4. They are the smallest packets that measure the offset.
 constexpr std::size_t kCheckPacketSize = 91;
+/// A delay that rises up to this long before a clock step rises at the same time.
+constexpr Duration kSimultaneousFaultSpread = 500ms;
 constexpr std::size_t kMinLivenessFrameCount = 50;
 /// The share of lost frames at which a call is stuck, with and without `checks_resume`.
 constexpr double kMaxMildLossRatio = 0.1;
@@ -44,7 +46,7 @@ class CallChecker {
         continue;
       }
       const RunTime time = history_.get_delivery_time(frame);
-      if (conditions_.has_hidden_clock_step({time, time})) {
+      if (conditions_.has_hidden_clock_step({time, time}) || is_step_masked(frame)) {
         ++context_.summary.counts["late_frames_after_hidden_clock_steps"];
         continue;
       }
@@ -52,6 +54,23 @@ class CallChecker {
              fmt::format("frame {} was delivered after {:.1f} ms", frame.index,
                          to_milliseconds(frame.delay)));
     }
+  }
+
+  /// Returns whether a hidden clock step explains the lateness of `frame`, and the delay has been
+  /// higher by as much since that step, except in the last second.
+  [[nodiscard]] bool is_step_masked(const DeliveredFrame& frame) const {
+    const RunTime time = history_.get_delivery_time(frame);
+    return std::ranges::any_of(conditions_.list_clock_steps({{}, time}), [&](const auto& step) {
+      const PathList& paths = history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
+      if (!step.is_hidden || paths.empty() || frame.delay - scenario_.voice.deadline > step.size)
+        return false;
+      const Duration masking_delay = std::ranges::min(paths, {}, &TruePath::delay).delay + step.size;
+      return std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& other) {
+        const RunTime delivery_time = history_.get_delivery_time(other);
+        return delivery_time - other.delay > step.time && delivery_time < time - 1s &&
+               other.delay < std::min(masking_delay, scenario_.voice.deadline);
+      });
+    });
   }
 
   /// A new connection id on the wire shows a new handshake.

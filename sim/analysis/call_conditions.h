@@ -31,6 +31,7 @@ class CallConditions {
   [[nodiscard]] bool has_clock_step(const Interval& interval) const;
   /// Likewise, for the steps that no phone can detect.
   [[nodiscard]] bool has_hidden_clock_step(const Interval& interval) const;
+  [[nodiscard]] std::vector<LocalClock::Step> list_clock_steps(const Interval& interval) const;
 
   /// Returns the paths that last throughout `interval`, and that the call has had time to lease.
   [[nodiscard]] PathList list_settled_paths(const Interval& interval) const;
@@ -58,7 +59,6 @@ class CallConditions {
   [[nodiscard]] bool has_gateway_capacity(RunTime time) const;
 
  private:
-  [[nodiscard]] std::vector<LocalClock::Step> list_clock_steps(const Interval& interval) const;
   /// Returns the transmission time of `size` bytes on both links of `path`. They cross the sender's
   /// link in `sender_direction`.
   [[nodiscard]] Duration get_transmission_time(const TruePath& path, Direction sender_direction,

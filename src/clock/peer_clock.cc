@@ -86,6 +86,11 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   const Duration upper = arrival_time_.time_since_epoch() - send_time_.since_origin;
   const Duration lower = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   if (lower > upper) return std::nullopt;
+  if (distrusts_servers_ && confirms_server_offset({lower, upper})) {
+    distrusts_servers_ = false;
+    const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
+    needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
+  }
   if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
   if (filter_.add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline), arrival_time_, inbound_route_).is_step)
     record_step();
@@ -99,6 +104,12 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   is_unverified_ = false;
   update_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
+  const Duration midpoint = bounds.get_midpoint();
+  return server_offset_ && (server_offset_->likely + kTolerance).overlaps({midpoint, midpoint}) &&
+         bounds.get_width() < server_offset_->proven.get_width() + 2 * kAsymmetryMargin;
 }
 
 RouteBaseline PeerClock::add_unmeasured_queue(Duration rtt, RouteBaseline baseline) {
@@ -186,8 +197,10 @@ void PeerClock::update_common_offsets() {
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
   if (previous_offset && server_offset_ &&
       !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance)) {
-    needs_restart_ = is_unverified_ = true;
-    distrusts_servers_ = false;
+    // One device has noticed a step, and the other may have stepped too. Only a lower offset is safe.
+    distrusts_servers_ = server_offset_->likely.lower > previous_offset->likely.lower;
+    needs_restart_ = !distrusts_servers_;
+    is_unverified_ = true;
   }
 }
 
@@ -204,10 +217,6 @@ OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
 OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   if (!server_offset_) return measured;
   const OffsetEstimate server = *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
-  if (measured.likely.get_width() <= 2 * kDelayJitter && server.likely.get_width() <= 2 * kDelayJitter &&
-      server.likely.overlaps(measured.likely + kTolerance)) {
-    distrusts_servers_ = false;
-  }
   if (distrusts_servers_ || !measured.proven.overlaps(server.likely + kTolerance) ||
       !measured.proven.overlaps(server.proven)) {
     return measured;

@@ -78,6 +78,8 @@ class PeerClock {
   /// These narrow the ranges of the connection's own packets.
   [[nodiscard]] OffsetRange apply_reference(const OffsetRange& proven);
   [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
+  /// Returns whether a round trip with `bounds` met no long queue and agrees with `server_offset_`.
+  [[nodiscard]] bool confirms_server_offset(const OffsetRange& bounds) const;
   /// A queue may begin after the links' last measurement. Returns `baseline` with the queue that the
   /// first relayed round trips show, which a direct path has room for.
   [[nodiscard]] RouteBaseline add_unmeasured_queue(Duration rtt, RouteBaseline baseline);
@@ -117,9 +119,9 @@ class PeerClock {
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
   bool is_bounded_ = true;
-  /// `server_offset_` has not agreed with the packets since they showed a step.
+  /// `server_offset_` has not agreed with a round trip since a step.
   bool distrusts_servers_ = false;
-  /// `server_offset_` has jumped, so the next round trip replaces the bounds of earlier packets.
+  /// `server_offset_` shows a step, so the next round trip replaces the bounds of earlier packets.
   bool needs_restart_ = false;
   /// The two directions of the last round trip may have crossed servers at different distances.
   bool may_be_asymmetric_ = false;
