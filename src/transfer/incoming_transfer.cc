@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <cassert>
-#include <filesystem>
+
+#include "transfer/file_names.h"
 
 namespace roamlink {
 namespace {
@@ -18,8 +19,6 @@ constexpr std::uint64_t kMaxUnreadStreamSize = 16 << 20;
 constexpr std::size_t kMaxStreamReadSize = 1 << 20;
 /// A stream without a new byte for this long returns its window.
 constexpr Duration kStreamIdleTime = 1s;
-/// After this time, an unmounted file system counts as removed, and its partial file as lost.
-constexpr std::chrono::minutes kMountTimeout = 10min;
 
 constexpr auto kIgnoreResult = [](auto /*result*/, TimePoint /*time*/) {};
 
@@ -55,14 +54,16 @@ void IncomingTransfer::run_file_task(Work work, Callback callback, TimePoint now
 IncomingTransfer::IncomingTransfer(TransferContext& context, const TransferRecord& record,
                                    TimePoint now)
     : StoredTransfer(context, record, now),
-      file_(std::make_shared<PartialFile>(record, RecordWriter(context.store))) {
+      file_(std::make_shared<PartialFile>(record, RecordWriter(context.store),
+                                          context.receive_directory)) {
   update_usage();
 }
 
 IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredTransferRecord& stored,
                                    TimePoint now)
     : StoredTransfer(context, stored, now),
-      file_(std::make_shared<PartialFile>(record_, RecordWriter(context.store, record_))),
+      file_(std::make_shared<PartialFile>(record_, RecordWriter(context.store, record_),
+                                          context.receive_directory)),
       is_stored_(true) {
   update_usage();
   // With one queue, a former directory that does not answer blocks only one storage worker.
@@ -79,9 +80,6 @@ IncomingTransfer::IncomingTransfer(TransferContext& context, const StoredTransfe
 }
 
 bool IncomingTransfer::is_in_former_directory() const {
-  const auto normalize_path = [](const std::string& path) {
-    return (std::filesystem::path(path) / "").lexically_normal();
-  };
   const std::string& directory = context_.settings.receive_directory;
   return record_.kind != TransferKind::kStream && record_.path != directory &&
          normalize_path(record_.path) != normalize_path(directory);
@@ -107,6 +105,17 @@ void IncomingTransfer::delete_obsolete_bytes(TimePoint now) {
   } else {
     tasks_.run_task(std::bind_front(&PartialFile::remove_bytes, file_), handle_result, now);
   }
+}
+
+void IncomingTransfer::delete_intent_marker(TimePoint now) {
+  if (record_.phase != RecordPhase::kCompleted && record_.phase != RecordPhase::kConfirmed) return;
+  tasks_.run_task(
+      [record = record_,
+       directory = context_.settings.receive_directory](FileSystem& file_system) mutable {
+        record.path = directory;  // The receive directory may have been renamed.
+        std::ignore = remove_staging_files(file_system, record);
+      },
+      now);
 }
 
 void IncomingTransfer::adopt_record(TransferRecord record, TimePoint now) {
@@ -186,51 +195,32 @@ void IncomingTransfer::start_attempt(const TransferOffer& offer, const std::stri
 
 void IncomingTransfer::end_attempt(TimePoint now) {
   const bool may_be_open = attempt_ && !is_finished();
-  const bool is_refused = may_be_open && attempt_->failure && !is_stored_ && task_count_ == 0;
+  const bool is_refused =
+      may_be_open && attempt_->failure && !is_stored_ && task_count_ == 0 && !is_awaiting_mount_;
   attempt_.reset();
   ++attempt_count_;
   if (is_refused) return mark_ended();
   if (!may_be_open) return;
-  tasks_.run_task([file = file_](FileSystem& /*file_system*/) { file->close(); }, now);
+  tasks_.run_task(std::bind_front(&PartialFile::suspend, file_), now);
 }
 
 void IncomingTransfer::open_file(const std::string& directory, TimePoint now) {
-  run_file_task(
-      [directory, awaits_mount = now < mount_deadline_](
-          PartialFile& file, FileSystem& file_system) -> TransferResult<bool> {
-        if (!awaits_mount || !file.is_mount_missing(file_system, directory)) {
-          return file.open(file_system, directory);
-        }
-        return tl::unexpected(TransferError{
-            .reason = TransferFailure::kReceiverIoError,
-            .detail = fmt::format("{}; the transfer starts from offset 0 in {} minutes", directory,
-                                  kMountTimeout.count()),
-            .is_mount_missing = true});
-      },
-      [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
-        // An unfinished file has no task outside `task_count_` during an attempt.
-        if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
-          tasks_.set_queue_id(record_.id);
-        }
-        if (!is_done && is_done.error().is_mount_missing)
-          return defer_attempt(is_done.error(), time);
-        if (!is_done) return fail_attempt(is_done.error());
-        if (!*is_done) {
-          report_hashing();
-          return open_file(directory, time);
-        }
-        mount_deadline_ = kNever;
-        if (!is_finished()) accept_attempt(time);
-      },
-      now);
-}
-
-void IncomingTransfer::defer_attempt(const TransferError& error, TimePoint now) {
-  attempt_->failure = TransferFailure::kPeerUnreachable;
-  attempt_->is_progress_due = true;
-  if (mount_deadline_ != kNever) return;
-  mount_deadline_ = now + kMountTimeout;
-  raise_event(make_failed_event(record_, error));
+  run_file_task([directory](PartialFile& file,
+                            FileSystem& file_system) { return file.open(file_system, directory); },
+                [this, directory](const TransferResult<bool>& is_done, TimePoint time) {
+                  // An unfinished file has no task outside `task_count_` during an attempt.
+                  if (task_count_ == 1 && !is_finished() && !is_in_former_directory()) {
+                    tasks_.set_queue_id(record_.id);
+                  }
+                  if (!is_done) return fail_attempt(is_done.error());
+                  if (!*is_done) {
+                    report_hashing();
+                    return open_file(directory, time);
+                  }
+                  is_awaiting_mount_ = false;
+                  if (!is_finished()) accept_attempt(time);
+                },
+                now);
 }
 
 void IncomingTransfer::accept_attempt(TimePoint now) {
@@ -248,10 +238,12 @@ void IncomingTransfer::accept_attempt(TimePoint now) {
 }
 
 void IncomingTransfer::fail_attempt(const TransferError& error) {
-  attempt_->failure = error.reason;
+  // The sender takes kPeerUnreachable as a request to offer the transfer again later.
+  attempt_->failure = error.is_mount_missing ? TransferFailure::kPeerUnreachable : error.reason;
   attempt_->buffer.reset();
   attempt_->is_progress_due = true;
-  raise_event(make_failed_event(record_, error));
+  const bool was_awaiting_mount = std::exchange(is_awaiting_mount_, error.is_mount_missing);
+  if (!was_awaiting_mount || !is_awaiting_mount_) raise_event(make_failed_event(record_, error));
 }
 
 void IncomingTransfer::handle_repeated_offer() {

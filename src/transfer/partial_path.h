@@ -10,9 +10,13 @@ namespace roamlink {
 /// No received file gets a name with this prefix.
 inline constexpr std::string_view kPartialFilePrefix = ".roamlink-";
 
-/// Returns the path of the file in `directory` that holds the bytes of an unfinished transfer.
+/// Returns the name of the file that holds the bytes of an unfinished transfer.
+[[nodiscard]] inline std::string get_partial_name(TransferId id) {
+  return std::string(kPartialFilePrefix) + to_string(id) + ".part";
+}
+
 [[nodiscard]] inline std::string get_partial_path(const std::string& directory, TransferId id) {
-  return directory + "/" + std::string(kPartialFilePrefix) + to_string(id) + ".part";
+  return directory + "/" + get_partial_name(id);
 }
 
 }  // namespace roamlink

@@ -13,6 +13,7 @@
 #include "transfer/legacy_records.h"
 #include "transfer/partial_path.h"
 #include "transfer/peer_session.h"
+#include "transfer/receive_directory_scan.h"
 #include "transfer/record_removal.h"
 #include "transfer/resumption_monitor.h"
 
@@ -90,6 +91,7 @@ class TransferManager::Implementation {
     restore_rows(std::move(rows), now);
     if (context_.load_error) retry_time_ = now + kStorageRetryInterval;
     expiry_timer_.emplace(context_, table_, now);
+    start_receive_directory_scan(context_, table_, tasks_, now);
   }
 
   TransferContext& get_context() { return context_; }
