@@ -61,10 +61,12 @@ class CallChecker {
   [[nodiscard]] bool is_step_masked(const DeliveredFrame& frame) const {
     const RunTime time = history_.get_delivery_time(frame);
     return std::ranges::any_of(conditions_.list_clock_steps({{}, time}), [&](const auto& step) {
-      const PathList& paths = history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
+      const PathList& paths =
+          history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
       if (!step.is_hidden || paths.empty() || frame.delay - scenario_.voice.deadline > step.size)
         return false;
-      const Duration masking_delay = std::ranges::min(paths, {}, &TruePath::delay).delay + step.size;
+      const Duration masking_delay =
+          std::ranges::min(paths, {}, &TruePath::delay).delay + step.size;
       return std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& other) {
         const RunTime delivery_time = history_.get_delivery_time(other);
         return delivery_time - other.delay > step.time && delivery_time < time - 1s &&

@@ -47,7 +47,9 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
   const std::uint32_t previous_revision = revision_;
   record_change(before, after);
   if (before && server.reported_lower > after.likely.lower + 2 * kDelayJitter) ++revision_;
-  server.reported_lower = before && revision_ == previous_revision ? std::max(server.reported_lower, {after.likely.lower}) : after.likely.lower;
+  server.reported_lower = before && revision_ == previous_revision
+                              ? std::max(server.reported_lower, {after.likely.lower})
+                              : after.likely.lower;
   server.max_error = time.max_error;
   server.sample_time = now;
   if (result.is_step) handle_step(server, now);
@@ -55,7 +57,8 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
     server.update_drift({route, now, bounds.get_midpoint()});
   const auto get_excess = [](Duration shift) {
     return std::chrono::floor<LinkAsymmetry::Milliseconds>(
-        shift > kDelayJitter ? std::min<Duration>(2 * shift, LinkAsymmetry::Milliseconds::max()) : 0ms);
+        shift > kDelayJitter ? std::min<Duration>(2 * shift, LinkAsymmetry::Milliseconds::max())
+                             : 0ms);
   };
   return LinkDelays{
       .base_rtt = result.is_corrected ? std::optional(2 * result.base_delay) : std::nullopt,
@@ -65,7 +68,9 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
 }
 
 void DeviceClock::handle_step(Server& server, TimePoint now) {
-  const auto has_stepped = [now](const Server& each) { return now - each.step_time <= kStepWindow; };
+  const auto has_stepped = [now](const Server& each) {
+    return now - each.step_time <= kStepWindow;
+  };
   server.step_time = now;
   server.drift_origin.reset();
   server.filter.set_drift({});
@@ -98,7 +103,8 @@ bool DeviceClock::set_reference(Duration utc_time, Duration max_error, TimePoint
 void DeviceClock::record_change(const std::optional<OffsetEstimate>& before,
                                 const OffsetEstimate& after) {
   ++sample_count_;
-  if (before && !(before->likely + OffsetRange{-2 * kDelayJitter, 2 * kDelayJitter}).overlaps(after.likely)) {
+  if (before &&
+      !(before->likely + OffsetRange{-2 * kDelayJitter, 2 * kDelayJitter}).overlaps(after.likely)) {
     ++revision_;
   }
 }

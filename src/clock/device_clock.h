@@ -23,7 +23,8 @@ struct LinkDelays {
 };
 
 /// The offsets from a device's monotonic clock to the clocks that its peers may know too: those of
-/// its home servers, the pool's common time if the servers state error bounds, and a time reference.
+/// its home servers, the pool's common time if the servers state error bounds, and a time
+/// reference.
 ///
 /// The offsets outlast links and connections, so a call that starts behind a queue is judged by the
 /// round trips from before that queue. Performs no I/O and reads no clock.
@@ -40,8 +41,8 @@ class DeviceClock {
   /// discontinuity.
   std::optional<LinkDelays> add_sample(ServerId server, std::uint64_t route, TimePoint send_time,
                                        const ServerTime& time, TimePoint now);
-  /// Records that UTC was within `max_error` of `utc_time` at `now`. Returns false, and discards the
-  /// reference, if that contradicts the round trips to synchronized servers.
+  /// Records that UTC was within `max_error` of `utc_time` at `now`. Returns false, and discards
+  /// the reference, if that contradicts the round trips to synchronized servers.
   [[nodiscard]] bool set_reference(Duration utc_time, Duration max_error, TimePoint now);
   /// Discards all offsets, because the local clock has gained or lost an unknown time.
   void handle_discontinuity(TimePoint now);
@@ -49,9 +50,10 @@ class DeviceClock {
   void record_reference_conflict() { ++reference_conflict_count_; }
 
   [[nodiscard]] Offsets get_offsets(TimePoint now) const;
-  /// Returns the offsets that a peer with the home servers `peer_servers` may know too, for a packet
-  /// whose timestamp is that of `now`.
-  [[nodiscard]] ClockReport make_report(std::span<const ServerId> peer_servers, TimePoint now) const;
+  /// Returns the offsets that a peer with the home servers `peer_servers` may know too, for a
+  /// packet whose timestamp is that of `now`.
+  [[nodiscard]] ClockReport make_report(std::span<const ServerId> peer_servers,
+                                        TimePoint now) const;
   /// Changes with every sample.
   [[nodiscard]] std::uint32_t get_sample_count() const { return sample_count_; }
   /// Changes when earlier reports lack the reference, or are wrong by more than jitter.

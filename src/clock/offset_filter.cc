@@ -31,7 +31,9 @@ OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay, Duration
   if (!is_verified) {
     if (has_room_for_queue && !is_confirmed()) usual_delay = kUsualLinkDelay;
     const Duration unusual_delay = std::max(delay - std::max(usual_delay, sustained_delay), {});
-    const Duration trust = kDelayJitter + idle_duration / kTrustDivisor * std::max(delay / (2 * kUsualLinkDelay), std::int64_t{1});
+    const Duration trust =
+        kDelayJitter +
+        idle_duration / kTrustDivisor * std::max(delay / (2 * kUsualLinkDelay), std::int64_t{1});
     // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
     delay -= std::max(std::min((second_rtt - min_rtt) / 2, unusual_delay),
                       std::min(unusual_delay, max_doubt) - trust);
@@ -40,8 +42,10 @@ OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay, Duration
   return {std::clamp(held_lower, bounds->lower + delay, upper), upper};
 }
 
-bool OffsetFilter::Route::is_confirmed() const { return confirmation_count >= kMinConfirmationCount &&
-         min_rtt / 2 <= get_base_delay() + kAsymmetryMargin; }
+bool OffsetFilter::Route::is_confirmed() const {
+  return confirmation_count >= kMinConfirmationCount &&
+         min_rtt / 2 <= get_base_delay() + kAsymmetryMargin;
+}
 
 void OffsetFilter::Route::compare_with_faster_routes(const OffsetRange& likely) {
   // A route that has had a queue in every round trip is faster in the other direction. That delay
@@ -86,8 +90,9 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
                                                  const OffsetRange& likely, TimePoint now) {
   const Duration min_delay =
       std::min(likely.lower - trip_bounds.lower, trip_bounds.upper - likely.upper);
-  const Duration max_delay = std::min({likely.upper - trip_bounds.lower,
-                                       trip_bounds.upper - likely.lower, trip_bounds.get_width() / 2});
+  const Duration max_delay =
+      std::min({likely.upper - trip_bounds.lower, trip_bounds.upper - likely.lower,
+                trip_bounds.get_width() / 2});
   if (max_delay + kDelayJitter < sustained_delay) sustained_delay = std::max(min_delay, Duration{});
   if (min_delay <= get_base_delay() + kDelayJitter) {
     slowdown_time = kNever;
@@ -110,8 +115,8 @@ OffsetRange OffsetFilter::get_credible_range() const {
 void OffsetFilter::Route::update_held_lower(const OffsetRange& trip_bounds,
                                             std::optional<Duration> likely_lower) {
   const Duration change = trip_bounds.lower - std::exchange(last_lower, trip_bounds.lower);
-  if (!is_confirmed() || !bounds || !likely_lower || trip_bounds.get_width() <= min_rtt + kRttJitter ||
-      std::chrono::abs(change) > kDelayJitter) {
+  if (!is_confirmed() || !bounds || !likely_lower ||
+      trip_bounds.get_width() <= min_rtt + kRttJitter || std::chrono::abs(change) > kDelayJitter) {
     plateau_start.reset();
     return;
   }
@@ -123,11 +128,13 @@ void OffsetFilter::Route::update_held_lower(const OffsetRange& trip_bounds,
 bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const {
   if (!estimate_) return false;
   const Duration midpoint = bounds.get_midpoint();
-  const bool is_idle = idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
+  const bool is_idle =
+      idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
   const Duration max_error = kAsymmetryMargin + kDelayJitter;
   const OffsetRange supported_range = estimate_->likely + OffsetRange{-max_error, max_error};
   return !get_credible_range().overlaps(bounds) ||
-         (route.shows_step(bounds) && (&route == &routes_.front() || supported_range.overlaps(route.idle_offset)) &&
+         (route.shows_step(bounds) &&
+          (&route == &routes_.front() || supported_range.overlaps(route.idle_offset)) &&
           !estimate_->likely.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) ||
          (is_idle && !supported_range.overlaps({midpoint, midpoint}));
 }
@@ -147,18 +154,23 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   route.sample_time = now;
   // A queue may have drained since its measurement, so each is subtracted from only one round trip.
   if (bounds.get_width() <= route.min_rtt + kRttJitter &&
-      std::exchange(route.inbound_excess, baseline.max_inbound_excess) != baseline.max_inbound_excess) {
+      std::exchange(route.inbound_excess, baseline.max_inbound_excess) !=
+          baseline.max_inbound_excess) {
     route.unexplained_delay = std::max(bounds.get_width() - baseline.max_inbound_excess, {}) / 2;
   }
   if (!baseline.may_be_shorter)
     route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
   route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) +
-      (baseline.may_be_longer && baseline.max_inbound_excess == Duration{} ? route.idle_duration / kTrustDivisor : Duration{});
-  route.has_room_for_queue = baseline.may_be_shorter && baseline.max_base_delay != Duration::max() &&
+                         (baseline.may_be_longer && baseline.max_inbound_excess == Duration{}
+                              ? route.idle_duration / kTrustDivisor
+                              : Duration{});
+  route.has_room_for_queue = baseline.may_be_shorter &&
+                             baseline.max_base_delay != Duration::max() &&
                              baseline.max_base_delay > route.min_rtt / 2 + 2 * kAsymmetryMargin;
   usual_delay_ = std::min(usual_delay_, std::max(baseline.max_base_delay, kUsualLinkDelay));
   if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
-  route.update_held_lower(bounds, estimate_ ? std::optional(estimate_->likely.lower) : std::nullopt);
+  route.update_held_lower(bounds,
+                          estimate_ ? std::optional(estimate_->likely.lower) : std::nullopt);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);
   estimate_ = {(estimate_ ? estimate_->proven : bounds).narrow_to(bounds)};
   std::ranges::sort(routes_, {}, [](const Route& each) {
@@ -168,9 +180,11 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   const auto faster_routes = std::span(routes_).first(&sorted_route - routes_.data());
   const bool has_faster_route = !faster_routes.empty() && faster_routes.front().is_confirmed() &&
                                 faster_routes.front().min_rtt < sorted_route.min_rtt;
-  sorted_route.compare_with_faster_routes(has_faster_route ? compute_likely_range(faster_routes) : estimate_->proven);
+  sorted_route.compare_with_faster_routes(has_faster_route ? compute_likely_range(faster_routes)
+                                                           : estimate_->proven);
   estimate_->likely = compute_likely_range(routes_);
-  return {has_stepped, sorted_route.get_base_delay(), sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
+  return {has_stepped, sorted_route.get_base_delay(),
+          sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
 }
 
 OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uint64_t inbound_route,
@@ -181,7 +195,10 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
   const auto route = std::ranges::find_if(routes_, [&](const Route& each) {
     return each.is_confirmed() && !each.is_mixed && each.inbound_route == inbound_route;
   });
-  const Duration shift = route != routes_.end() ? std::min(route->idle_offset.lower, estimate_->likely.lower) + route->min_rtt / 2 - bound : 0ms;
+  const Duration shift =
+      route != routes_.end()
+          ? std::min(route->idle_offset.lower, estimate_->likely.lower) + route->min_rtt / 2 - bound
+          : 0ms;
   const bool is_shifted = shift > kRttJitter;
   if (is_shifted) {
     estimate_->proven.lower -= shift;
@@ -243,7 +260,8 @@ OffsetFilter::Route& OffsetFilter::ensure_route(const RouteBaseline& baseline) {
   });
   if (route != routes_.end()) return *route;
   if (routes_.size() == kMaxRouteCount)
-    routes_.erase(std::ranges::min_element(routes_.begin() + 1, routes_.end(), {}, &Route::sample_time));
+    routes_.erase(
+        std::ranges::min_element(routes_.begin() + 1, routes_.end(), {}, &Route::sample_time));
   return routes_.emplace_back(Route{.key = baseline.route, .is_mixed = baseline.is_mixed});
 }
 
@@ -263,7 +281,8 @@ OffsetRange OffsetFilter::compute_likely_range(std::span<const Route> routes) co
   // If a faster route disagrees before it is confirmed, either of the two may have met a queue.
   for (const Route& route : routes) {
     if (!route.bounds || route.is_mixed || route.min_rtt >= routes.front().min_rtt) continue;
-    const OffsetRange range = estimate_->proven.narrow_to(route.get_likely_range(usual_delay_, max_doubt_));
+    const OffsetRange range =
+        estimate_->proven.narrow_to(route.get_likely_range(usual_delay_, max_doubt_));
     likely = {std::min(likely.lower, range.upper), std::max(likely.upper, range.lower)};
   }
   return likely;

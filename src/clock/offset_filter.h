@@ -52,19 +52,20 @@ class OffsetFilter {
 
   enum class BoundResult : std::uint8_t {
     kConsistent,
-    kFaster,    ///< The packet was faster than all before it, as over a new route.
+    kFaster,  ///< The packet was faster than all before it, as over a new route.
     /// It was faster than the confirmed base delay of its route, so the bounds were moved as for a
     /// step. A standing queue may have drained instead.
     kShifted,
     kDisjoint,  ///< A clock has stepped. The filter is unchanged.
   };
 
-  /// A base delay above `usual_delay`, or above the lowest `max_base_delay`, does not count until its
-  /// RTT recurs or a faster route confirms it. Up to `max_doubt` of it must also last.
+  /// A base delay above `usual_delay`, or above the lowest `max_base_delay`, does not count until
+  /// its RTT recurs or a faster route confirms it. Up to `max_doubt` of it must also last.
   OffsetFilter(Duration usual_delay, Duration max_doubt)
       : usual_delay_(usual_delay), max_doubt_(max_doubt) {}
 
-  /// The width of `bounds` is the RTT, and its upper bound comes from a packet over `inbound_route`.
+  /// The width of `bounds` is the RTT, and its upper bound comes from a packet over
+  /// `inbound_route`.
   Result add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline, TimePoint now,
                         std::uint64_t inbound_route = 0);
   /// Adds the bound of one packet. Precondition: there are bounds.
@@ -90,7 +91,7 @@ class OffsetFilter {
     std::uint64_t inbound_route = 0;  ///< Of the last answer.
     bool is_mixed = false;
     bool is_verified = false;  ///< A faster route has shown that `min_rtt` includes no queue.
-    bool has_room_for_queue = false;  ///< `max_base_delay` is far above its delay.
+    bool has_room_for_queue = false;      ///< `max_base_delay` is far above its delay.
     std::uint8_t confirmation_count = 0;  ///< Of `idle_offset`.
     std::optional<OffsetRange> bounds;
     TimePoint sample_time;
@@ -103,7 +104,8 @@ class OffsetFilter {
     Duration max_base_delay{};
     /// For how long round trips have taken about `min_rtt`.
     Duration idle_duration{};
-    /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after it.
+    /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after
+    /// it.
     std::optional<Duration> inbound_excess;
     Duration unexplained_delay{};
     Duration sustained_delay{};
@@ -112,8 +114,8 @@ class OffsetFilter {
     /// Since when both directions have exceeded the base delay, and their lowest delay since.
     TimePoint slowdown_time = kNever;
     Duration slowdown_delay{};
-    /// While round trips meet a constant delay on the side of the lower bound, `held_lower` keeps the
-    /// likely lower bound from before it.
+    /// While round trips meet a constant delay on the side of the lower bound, `held_lower` keeps
+    /// the likely lower bound from before it.
     Duration last_lower{};
     std::optional<PlateauStart> plateau_start;
     Duration held_lower = kDistantPast.time_since_epoch();
@@ -134,7 +136,8 @@ class OffsetFilter {
 
   /// Returns the range that no packet contradicts unless a clock has stepped.
   [[nodiscard]] OffsetRange get_credible_range() const;
-  [[nodiscard]] bool is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const;
+  [[nodiscard]] bool is_step(const Route& route, const OffsetRange& bounds,
+                             Duration idle_rtt) const;
   void apply_drift(TimePoint now);
   Route& ensure_route(const RouteBaseline& baseline);
   /// Precondition: `estimate_` has a value.

@@ -92,7 +92,10 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
   }
   if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
-  if (filter_.add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline), arrival_time_, inbound_route_).is_step)
+  if (filter_
+          .add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline),
+                          arrival_time_, inbound_route_)
+          .is_step)
     record_step();
   if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
       round_trip_count_ < kInitialRoundTripCount) {
@@ -183,7 +186,8 @@ void PeerClock::update_common_offsets() {
     const OffsetEstimate difference = peer->estimate + drift - local.estimate;
     const Duration period = kTimestampTick * (1 << kReadingTimestampBits);
     const Duration distance = offset_ - difference.likely.get_midpoint();
-    const Duration shift = (distance + (distance < Duration{} ? -period : period) / 2) / period * period;
+    const Duration shift =
+        (distance + (distance < Duration{} ? -period : period) / 2) / period * period;
     const OffsetEstimate offset = difference + OffsetRange{shift, shift};
     if (local.source == ClockSource::kReference) {
       reference_offset_ = offset;
@@ -197,7 +201,8 @@ void PeerClock::update_common_offsets() {
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
   if (previous_offset && server_offset_ &&
       !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance)) {
-    // One device has noticed a step, and the other may have stepped too. Only a lower offset is safe.
+    // One device has noticed a step, and the other may have stepped too. Only a lower offset is
+    // safe.
     distrusts_servers_ = server_offset_->likely.lower > previous_offset->likely.lower;
     needs_restart_ = !distrusts_servers_;
     is_unverified_ = true;
@@ -216,7 +221,8 @@ OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
 
 OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   if (!server_offset_) return measured;
-  const OffsetEstimate server = *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  const OffsetEstimate server =
+      *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
   if (distrusts_servers_ || !measured.proven.overlaps(server.likely + kTolerance) ||
       !measured.proven.overlaps(server.proven)) {
     return measured;

@@ -80,8 +80,8 @@ class PeerClock {
   [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
   /// Returns whether a round trip with `bounds` met no long queue and agrees with `server_offset_`.
   [[nodiscard]] bool confirms_server_offset(const OffsetRange& bounds) const;
-  /// A queue may begin after the links' last measurement. Returns `baseline` with the queue that the
-  /// first relayed round trips show, which a direct path has room for.
+  /// A queue may begin after the links' last measurement. Returns `baseline` with the queue that
+  /// the first relayed round trips show, which a direct path has room for.
   [[nodiscard]] RouteBaseline add_unmeasured_queue(Duration rtt, RouteBaseline baseline);
   /// Without a common clock, inbound packets give the offset if only the outbound direction has a
   /// queue. Records whether the links' measurements and the round trip of `rtt` show that.
@@ -90,7 +90,9 @@ class PeerClock {
 
   DeviceClock& device_;
   TimePoint handshake_time_;
-  OffsetFilter filter_{2 * kUsualLinkDelay, kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
+  OffsetFilter filter_{
+      2 * kUsualLinkDelay,
+      kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
 
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;

@@ -8,9 +8,9 @@
 #include <variant>
 
 #include "base/ids.h"
-#include "clock/device_clock.h"
 #include "base/injected_defects.h"
 #include "base/time_util.h"
+#include "clock/device_clock.h"
 #include "crypto/identity.h"
 #include "roamlink/environment.h"
 #include "roamlink/error.h"

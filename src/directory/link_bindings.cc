@@ -491,7 +491,8 @@ void LinkBindings::update_delays() {
     const LinkDelays& delays = slot.state.get_delays();
     uplink_excess = std::max(uplink_excess, delays.asymmetry.max_uplink_excess);
     downlink_excess = std::max(downlink_excess, delays.asymmetry.max_downlink_excess);
-    reachability_.min_downlink_queue = std::min(reachability_.min_downlink_queue, delays.min_downlink_queue);
+    reachability_.min_downlink_queue =
+        std::min(reachability_.min_downlink_queue, delays.min_downlink_queue);
     const Duration extra_delay = (slot.state.get_min_rtt() - nearest.state.get_min_rtt()) / 2;
     slot.binding.extra_delay =
         std::chrono::floor<ExtraDelay>(std::min<Duration>(extra_delay, ExtraDelay::max()));
@@ -562,7 +563,7 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .queueing_delay = reachability_.queueing_delay,
                            .sample_send_time = reachability_.sample_send_time,
                            .asymmetry = reachability_.asymmetry,
- .min_downlink_queue = reachability_.min_downlink_queue,
+                           .min_downlink_queue = reachability_.min_downlink_queue,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
     if (!is_advertised(slot)) continue;

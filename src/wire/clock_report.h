@@ -34,8 +34,8 @@ struct ServerTime {
 void encode_server_time(const ServerTime& time, ByteWriter& writer);
 [[nodiscard]] ServerTime decode_server_time(ByteReader& reader);
 
-/// The most by which the queue of each direction of a link exceeded that of the other, in the latest
-/// round trip to a relay. Both are positive if the direction of a queue is unknown.
+/// The most by which the queue of each direction of a link exceeded that of the other, in the
+/// latest round trip to a relay. Both are positive if the direction of a queue is unknown.
 struct LinkAsymmetry {
   using Milliseconds = std::chrono::duration<std::uint16_t, std::milli>;
 

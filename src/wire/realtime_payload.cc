@@ -173,7 +173,8 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (payload.acknowledgement) size += 10;
   size += 10;
   if (!payload.responses.empty() || payload.link_asymmetry != LinkAsymmetry{}) size += 6;
-  if (!payload.clock_report.empty()) size += estimate_clock_report_size(payload.clock_report.size());
+  if (!payload.clock_report.empty())
+    size += estimate_clock_report_size(payload.clock_report.size());
   size += payload.candidate_set.size() + payload.call_list.size() + 4;
   for (const VoiceFrame& frame : payload.frames) size += estimate_frame_size(frame.payload.size());
   return size;

@@ -114,7 +114,7 @@ struct RealtimePayload {
   /// clock. 0 if there was none, or if the receiver has answered a packet that announced it.
   std::uint64_t clock_epoch = 0;
   LinkAsymmetry link_asymmetry;  ///< That of `sender_link`. Only with `responses`.
-  ClockReport clock_report;  ///< Empty if absent.
+  ClockReport clock_report;      ///< Empty if absent.
 
   std::optional<ChallengeToken> challenge;
   absl::InlinedVector<ChallengeResponse, 2> responses;

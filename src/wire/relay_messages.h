@@ -73,7 +73,7 @@ struct BindResponse {
   SocketAddress observed_address;
   std::uint64_t pool_map_epoch = 0;  ///< 0 in a challenge.
   bool covers_routes = false;        ///< The address is proven, and so was `route_proof`.
-  ServerTime time;  ///< Not in a challenge.
+  ServerTime time;                   ///< Not in a challenge.
 };
 
 /// Tells a device that packets wait for a new proof of `link`.

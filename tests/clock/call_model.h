@@ -152,11 +152,11 @@ class CallModel {
     const Duration answer_time = time_ - base_delay - phone.downlink_queue(time_) - draw_jitter();
     const Duration send_time = answer_time - base_delay - phone.uplink_queue(time_) - draw_jitter();
     phone.lowest_rtt = std::min(phone.lowest_rtt, time_ - send_time);
-    phone.delays = phone.clock
-                       .add_sample(static_cast<ServerId>(index), phone.link_route,
-                                   phone.read_clock(send_time),
-                                   read_server_clock(index, answer_time), phone.read_clock(time_))
-                       .value_or(phone.delays);
+    phone.delays =
+        phone.clock
+            .add_sample(static_cast<ServerId>(index), phone.link_route, phone.read_clock(send_time),
+                        read_server_clock(index, answer_time), phone.read_clock(time_))
+            .value_or(phone.delays);
   }
 
   Duration draw_delay(const ModelPhone& source, const ModelPhone& target) {
@@ -168,8 +168,10 @@ class CallModel {
   [[nodiscard]] RouteBaseline get_baseline() const {
     RouteBaseline baseline{
         .route = speaker.link_route << 32 | listener.link_route,
-        .max_inbound_excess = Duration(speaker.delays.asymmetry.max_uplink_excess) + listener.delays.asymmetry.max_downlink_excess,
- .max_outbound_excess = Duration(listener.delays.asymmetry.max_uplink_excess) + speaker.delays.asymmetry.max_downlink_excess};
+        .max_inbound_excess = Duration(speaker.delays.asymmetry.max_uplink_excess) +
+                              listener.delays.asymmetry.max_downlink_excess,
+        .max_outbound_excess = Duration(listener.delays.asymmetry.max_uplink_excess) +
+                               speaker.delays.asymmetry.max_downlink_excess};
     if (speaker.lowest_rtt != Duration::max() && listener.lowest_rtt != Duration::max()) {
       baseline.may_be_longer = pool_kind_ != PoolKind::kCommonServers;
       baseline.may_be_shorter = is_direct;
@@ -186,12 +188,11 @@ class CallModel {
     const Duration delay = draw_delay(speaker, listener);
     const Duration rtt = delay + draw_delay(listener, speaker);
     const TimePoint speaker_time = speaker.read_clock(time_ - delay);
-    const PeerTime send_time =
-        clock.record_inbound(PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now, get_baseline().route);
+    const PeerTime send_time = clock.record_inbound(
+        PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now, get_baseline().route);
     const bool has_answer = time_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s);
     const std::uint32_t revision = speaker.clock.get_revision();
-    if (std::exchange(revision_, revision) != revision ||
-        (has_answer && clock.needs_report(now))) {
+    if (std::exchange(revision_, revision) != revision || (has_answer && clock.needs_report(now))) {
       Bytes bytes(estimate_clock_report_size(kMaxClockReadingCount));
       ByteWriter writer(bytes);
       encode_clock_report(speaker.clock.make_report(kListenerServers, speaker_time), writer);

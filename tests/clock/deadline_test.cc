@@ -84,7 +84,8 @@ TEST_P(DeadlineTest, FrameIsLateByAtMostHalfOfTheAsymmetryBeyond30Ms) {
 
 TEST_P(DeadlineTest, InboundQueueOfTenMinutesMakesNoFrameLate) {
   for (const std::int64_t drift_ppm : kDriftsPpm) {
-    for (const QueueFunction& queue : {make_oscillating_queue(50ms, 120ms), make_constant_queue(70ms)}) {
+    for (const QueueFunction& queue :
+         {make_oscillating_queue(50ms, 120ms), make_constant_queue(70ms)}) {
       const auto model = make_idle_model(GetParam(), 20ms, drift_ppm);
       model->run_call(5s);
       model->speaker.uplink_queue = queue;
@@ -197,8 +198,8 @@ TEST_P(DeadlineTest, RecoversFromAHiddenStepWithinOneSecond) {
   for (const bool has_faster_path_before : {false, true}) {
     for (const bool is_listener : {false, true}) {
       for (const Duration step : {-5000ms, -150ms, -60ms, -25ms, 25ms, 60ms, 150ms, 5000ms}) {
-        SCOPED_TRACE(testing::Message() << step / 1ms << " ms, " << has_faster_path_before << ", "
-                                        << is_listener);
+        SCOPED_TRACE(testing::Message()
+                     << step / 1ms << " ms, " << has_faster_path_before << ", " << is_listener);
         const auto model = make_idle_model(GetParam(), has_faster_path_before ? 2ms : 39ms);
         model->run_call(3s);
         for (ModelPhone* phone : {&model->speaker, &model->listener}) phone->replace_link(39ms);

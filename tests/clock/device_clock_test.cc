@@ -13,7 +13,8 @@ struct ServerProbe {
   std::optional<Duration> max_error;
   DeviceClock clock;
 
-  LinkDelays exchange_packets(Duration uplink_delay, Duration downlink_delay, ServerId server = {}) {
+  LinkDelays exchange_packets(Duration uplink_delay, Duration downlink_delay,
+                              ServerId server = {}) {
     const TimePoint send_time = now;
     const Duration time = (now + uplink_delay).time_since_epoch();
     now += uplink_delay + downlink_delay;
@@ -112,7 +113,8 @@ TEST(DeviceClockTest, PoolTimeNeedsTwoServersWithErrorBounds) {
   EXPECT_EQ(probe.list_sources(), std::vector{ClockSource::kPool});
   probe.max_error.reset();
   probe.exchange_packets(25ms, 25ms, ServerId{3});
-  EXPECT_EQ(probe.list_sources(), (std::vector{ClockSource::kPool, make_clock_source(ServerId{3})}));
+  EXPECT_EQ(probe.list_sources(),
+            (std::vector{ClockSource::kPool, make_clock_source(ServerId{3})}));
 }
 
 TEST(DeviceClockTest, RefusesAReferenceThatSynchronizedServersContradict) {

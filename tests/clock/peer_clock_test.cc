@@ -15,7 +15,8 @@ struct ClockPair {
 
   PeerTime receive_packet(Duration delay) {
     return clock.record_inbound(
-        PeerClock::make_timestamp(now - delay + offset) % (1 << kTimestampBits), now, inbound_route);
+        PeerClock::make_timestamp(now - delay + offset) % (1 << kTimestampBits), now,
+        inbound_route);
   }
 
   /// Exchanges a challenge and its response. Returns how much older the response appears than it
@@ -67,14 +68,16 @@ TEST(PeerClockTest, RouteThatWasOnlyMeasuredInAQueueDoesNotMoveTheOffset) {
     ClockPair pair;
     for (int round = 0; round < 2; ++round) pair.exchange_packets(60ms, 60ms);
     for (int round = 0; round < 5; ++round, pair.now += 1s) {
-      EXPECT_LT(std::chrono::abs(pair.exchange_packets(outbound_delay, inbound_delay, {.route = 1})),
-                2ms);
+      EXPECT_LT(
+          std::chrono::abs(pair.exchange_packets(outbound_delay, inbound_delay, {.route = 1})),
+          2ms);
     }
   }
 }
 
 TEST(PeerClockTest, MixedRoundTripsDoNotMoveAnOffsetThatASymmetricOneSupports) {
-  for (const auto& [outbound_delay, inbound_delay] : {std::pair{10ms, 92ms}, std::pair{92ms, 10ms}}) {
+  for (const auto& [outbound_delay, inbound_delay] :
+       {std::pair{10ms, 92ms}, std::pair{92ms, 10ms}}) {
     ClockPair pair;
     for (int round = 0; round < 12; ++round) pair.exchange_packets(92ms, 92ms);
     for (int round = 0; round < 20; ++round) {
@@ -88,7 +91,8 @@ TEST(PeerClockTest, MixedRoundTripsDoNotMoveAnOffsetThatASymmetricOneSupports) {
 TEST(PeerClockTest, StallOfTheFirstLocalPathMakesNoFrameLate) {
   ClockPair pair;
   pair.exchange_packets(6ms, 55ms);
-  for (int round = 0; round < 2; ++round) pair.exchange_packets(45ms, 45ms, {.route = 1, .max_base_delay = 45ms});
+  for (int round = 0; round < 2; ++round)
+    pair.exchange_packets(45ms, 45ms, {.route = 1, .max_base_delay = 45ms});
   EXPECT_GE(pair.measure_max_age(45ms), 45ms);
 }
 

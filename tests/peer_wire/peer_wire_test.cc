@@ -47,16 +47,16 @@ TEST(RealtimePayloadTest, VoicePacketAddsAtMost32Bytes) {
 TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
   const Bytes blob{1, 2, 3};
   const ClockReport report{{ClockSource::kReference, 0xffffff, 250us, 0ms, 0ms},
- {make_clock_source(ServerId{65535}), 0, 1h, 1h, 1h}};
+                           {make_clock_source(ServerId{65535}), 0, 1h, 1h, 1h}};
   const Bytes encoded =
       encode_payload({.sender_link = LinkId{15},
                       .timestamp = 0xfffff,
                       .is_urgent = true,
                       .ends_talkspurt = true,
                       .requests_clock_report = true,
- .clock_epoch = UINT64_MAX,
- .link_asymmetry = {85ms, 65535ms},
- .clock_report = report,
+                      .clock_epoch = UINT64_MAX,
+                      .link_asymmetry = {85ms, 65535ms},
+                      .clock_report = report,
                       .challenge = ChallengeToken{7},
                       .responses = {{ChallengeToken{8}, 255ms}},
                       .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}},

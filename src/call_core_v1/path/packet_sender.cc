@@ -82,8 +82,8 @@ void PacketSender::stamp_payload(const SupervisedLink& link, RealtimePayload& pa
   payload.clock_epoch = clock_epoch_;
   payload.clock_report.clear();
   payload.link_asymmetry = payload.responses.empty()
-          ? LinkAsymmetry{}
-          : context_.directory.get_reachability(link.get_id()).asymmetry;
+                               ? LinkAsymmetry{}
+                               : context_.directory.get_reachability(link.get_id()).asymmetry;
 }
 
 void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) {
@@ -97,7 +97,8 @@ void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) 
     payload.requests_clock_report = false;
     clock_report_count_ = 0;
   } else if (clock_report_count_ > 0 &&
-             estimate_encoded_size(payload) + estimate_clock_report_size(report.size()) <= kMinMtuPayloadSize) {
+             estimate_encoded_size(payload) + estimate_clock_report_size(report.size()) <=
+                 kMinMtuPayloadSize) {
     payload.clock_report = std::move(report);
     --clock_report_count_;
   }
@@ -150,7 +151,8 @@ std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePaylo
   stamp_payload(*path.local, payload, now);
   // A shared packet has no room for a clock report.
   const bool has_new_clock = clock_revision_ != context_.directory.get_clock().get_revision();
-  if (!path.is_relayed() || is_virtual_link(link) || has_new_clock || !FanOutSender::can_share(payload)) {
+  if (!path.is_relayed() || is_virtual_link(link) || has_new_clock ||
+      !FanOutSender::can_share(payload)) {
     return send_realtime(path, payload, now);
   }
   if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;

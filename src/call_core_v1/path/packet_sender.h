@@ -59,7 +59,9 @@ class PacketSender {
   /// answered.
   void announce_clock_epoch(TimePoint now);
   /// Adds the clock report to the next packet that has room for it.
-  void request_clock_report() { clock_report_count_ = std::max<std::uint8_t>(clock_report_count_, 1); }
+  void request_clock_report() {
+    clock_report_count_ = std::max<std::uint8_t>(clock_report_count_, 1);
+  }
   /// Records that the peer answered a packet that was sent at `send_time`.
   void record_answer(TimePoint send_time);
   /// Records that the answer to a packet on `path` took `rtt`.
@@ -121,8 +123,10 @@ class PacketSender {
   TimePoint control_time_ = kDistantPast;    ///< Of the last control packet in an overload.
   std::uint64_t clock_epoch_ = 0;            ///< 0 once the peer has answered a packet with it.
   TimePoint clock_epoch_time_ = kDistantPast;
-  std::uint32_t clock_revision_ = context_.directory.get_clock().get_revision();  ///< As last reported.
-  std::uint8_t clock_report_count_ = kClockReportCopyCount;  ///< The packets that are still to carry a report.
+  std::uint32_t clock_revision_ =
+      context_.directory.get_clock().get_revision();  ///< As last reported.
+  std::uint8_t clock_report_count_ =
+      kClockReportCopyCount;  ///< The packets that are still to carry a report.
   Duration delay_limit_{};
   bool has_voice_ = false;
   HomeServers peer_servers_;

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/ids.h"
-#include "clock/peer_clock.h"
 #include "call_core/pair_rules.h"
+#include "clock/peer_clock.h"
 #include "path/detour_estimator.h"
 #include "path/lease.h"
 #include "path/link_budget.h"

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "call_core/completed_handshake.h"
-#include "path/challenge_tracker.h"
 #include "clock/peer_clock.h"
+#include "path/challenge_tracker.h"
 #include "path/detour_prober.h"
 #include "path/packet_sender.h"
 #include "path/path_checker.h"

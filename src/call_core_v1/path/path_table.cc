@@ -8,7 +8,6 @@
 namespace roamlink {
 namespace {
 
-
 // Three links at each end need at most 63 paths. Relay paths are never subject to the limit.
 constexpr std::size_t kMaxPathCount = 96;
 // A peer behind symmetric NATs has one learned address per pair of links.
@@ -75,7 +74,7 @@ RouteBaseline PathTable::get_baseline(const Path& path) const {
   const bool has_same_links = arrival_links_ == std::pair(path.local->get_id(), path.remote->link);
   RouteBaseline baseline{.route = to_underlying(path.id),
                          .max_inbound_excess = link_excess_.inbound_delay,
- .max_outbound_excess = link_excess_.outbound_delay,
+                         .max_outbound_excess = link_excess_.outbound_delay,
                          .is_mixed = !has_same_links ||
                                      path.is_relayed() != arrival_relay_.has_value() ||
                                      (arrival_relay_ && is_detour(path, *arrival_relay_))};

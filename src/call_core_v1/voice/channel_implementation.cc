@@ -60,10 +60,12 @@ void Channel::Implementation::handle_clock_discontinuity(TimePoint now) {
   restart_clock_review(now);
 }
 
-PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload, const IncomingPacket& packet,
+PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload,
+                                                const IncomingPacket& packet,
                                                 TimePoint arrival_time) {
   PeerClock& clock = paths_.get_clock();
-  const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time, make_route_key(packet, payload.sender_link));
+  const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time,
+                                                  make_route_key(packet, payload.sender_link));
   if (!payload.clock_report.empty()) clock.record_report(payload.clock_report);
   if (payload.requests_clock_report) paths_.get_sender().request_clock_report();
   LinkAsymmetry& remote = peer_asymmetries_.at(to_underlying(payload.sender_link));

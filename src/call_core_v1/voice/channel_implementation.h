@@ -54,7 +54,8 @@ class Channel::Implementation final : private FileChannel::Owner {
   [[nodiscard]] bool is_talking() const;
   void announce_calls(TimePoint now);
   /// Gives the clock what `payload` says about time, and returns when the peer sent it.
-  PeerTime record_timing(const RealtimePayload& payload, const IncomingPacket& packet, TimePoint arrival_time);
+  PeerTime record_timing(const RealtimePayload& payload, const IncomingPacket& packet,
+                         TimePoint arrival_time);
   void restart_clock_review(TimePoint time);
   /// Challenges the active path if only the clock offset's margin makes a selected path too slow.
   void review_clock_margin(TimePoint now);

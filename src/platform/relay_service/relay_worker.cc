@@ -127,7 +127,8 @@ void RelayWorker::process_datagrams() {
   if (start_time - wall_clock_time_ >= kWallClockInterval) {
     wall_clock_time_ = start_time;
     const WallClockReading reading = read_wall_clock();
-    server_.set_wall_clock(reading.since_epoch - reading.time.time_since_epoch(), reading.max_error);
+    server_.set_wall_clock(reading.since_epoch - reading.time.time_since_epoch(),
+                           reading.max_error);
   }
   server_.advance(start_time);
   bool has_work = false;
