@@ -63,14 +63,13 @@ class CallChecker {
     return std::ranges::any_of(conditions_.list_clock_steps({{}, time}), [&](const auto& step) {
       const PathList& paths =
           history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
-      if (!step.is_hidden || paths.empty() || frame.delay - scenario_.voice.deadline > step.size)
-        return false;
-      const Duration masking_delay =
-          std::ranges::min(paths, {}, &TruePath::delay).delay + step.size;
+      if (!step.is_hidden || frame.delay - scenario_.voice.deadline > step.size) return false;
+      Duration masking_delay = scenario_.voice.deadline;
+      for (const TruePath& path : paths) masking_delay = std::min(masking_delay, path.delay + step.size);
       return std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& other) {
         const RunTime delivery_time = history_.get_delivery_time(other);
         return delivery_time - other.delay > step.time && delivery_time < time - 1s &&
-               other.delay < std::min(masking_delay, scenario_.voice.deadline);
+               other.delay < masking_delay;
       });
     });
   }

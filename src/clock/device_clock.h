@@ -65,6 +65,9 @@ class DeviceClock {
   [[nodiscard]] std::optional<Duration> get_reference_error(TimePoint now) const;
 
  private:
+  /// A longer base delay of a link counts only once its RTT recurs.
+  static constexpr Duration kMaxUndoubtedDelay = 25ms;
+
   /// A round trip without a queue.
   struct IdleSample {
     std::uint64_t route = 0;
@@ -74,7 +77,7 @@ class DeviceClock {
 
   struct Server {
     ServerId id{};
-    OffsetFilter filter{kUsualLinkDelay, Duration{}};
+    OffsetFilter filter{kMaxUndoubtedDelay, Duration{}};
     std::optional<Duration> max_error;
     TimePoint sample_time;
     TimePoint step_time = kDistantPast;

@@ -57,11 +57,15 @@ void OffsetFilter::Route::compare_with_faster_routes(const OffsetRange& likely) 
   is_verified |= min_delay + kRttJitter >= min_rtt / 2;
 }
 
+Duration OffsetFilter::Route::get_shift(Duration midpoint) const {
+  return std::max({idle_offset.lower - midpoint, midpoint - idle_offset.upper, Duration{}});
+}
+
 bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
   const Duration midpoint = trip_bounds.get_midpoint();
   return !is_mixed && is_confirmed() &&
          std::chrono::abs(trip_bounds.get_width() - min_rtt) <= kRttJitter &&
-         !idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter});
+         get_shift(midpoint) > kRttJitter + 2 * offset_jitter;
 }
 
 void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoint now) {
@@ -69,6 +73,7 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   if (rtt + kRttJitter < min_rtt) {
     idle_delay = rtt / 2;
     confirmation_count = 0;
+    has_idle_offset = false;
     idle_duration = {};
     is_verified = false;
   }
@@ -79,7 +84,11 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   if (rtt > min_rtt + kRttJitter) return;
   if (confirmation_count > 0) idle_duration += std::min(now - sample_time, kMaxSampleInterval);
   const Duration midpoint = trip_bounds.get_midpoint();
-  if (!idle_offset.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) confirmation_count = 0;
+  if (has_idle_offset) {
+    offset_jitter = std::max(offset_jitter * 7 / 8, std::min(get_shift(midpoint), kRttJitter));
+    if (get_shift(midpoint) > kRttJitter) confirmation_count = 0;
+  }
+  has_idle_offset = true;
   // One answer can report several packets.
   if (confirmation_count < kMinConfirmationCount && (confirmation_count == 0 || now != sample_time))
     ++confirmation_count;
@@ -233,7 +242,9 @@ void OffsetFilter::discard_bounds() {
   for (Route& route : routes_) {
     route.bounds.reset();
     route.held_lower = kDistantPast.time_since_epoch();
-    route.confirmation_count = 0;
+    // One round trip with the known RTT confirms a new offset.
+    route.confirmation_count = std::min<std::uint8_t>(route.confirmation_count, kMinConfirmationCount - 1);
+    route.has_idle_offset = false;
   }
 }
 

@@ -111,6 +111,8 @@ class OffsetFilter {
     Duration sustained_delay{};
     /// The midpoint of the last round trip that took about `min_rtt`, widened by drift.
     OffsetRange idle_offset;
+    bool has_idle_offset = false;
+    Duration offset_jitter{};  ///< By how much consecutive values of `idle_offset` have differed.
     /// Since when both directions have exceeded the base delay, and their lowest delay since.
     TimePoint slowdown_time = kNever;
     Duration slowdown_delay{};
@@ -122,6 +124,8 @@ class OffsetFilter {
 
     [[nodiscard]] Duration get_base_delay() const;
     [[nodiscard]] OffsetRange get_likely_range(Duration usual_delay, Duration max_doubt) const;
+    /// Returns the distance from `idle_offset` to `midpoint`.
+    [[nodiscard]] Duration get_shift(Duration midpoint) const;
     /// Returns whether `trip_bounds` has this route's idle RTT, but not its offset.
     [[nodiscard]] bool shows_step(const OffsetRange& trip_bounds) const;
     [[nodiscard]] bool is_confirmed() const;

@@ -200,6 +200,22 @@ TEST(CheckerTest, P2CountsTransmissionTimeAsAsymmetry) {
   }
 }
 
+TEST(CheckerTest, P2ExemptsALaterFrameOnlyWhileAnEqualRiseOfTheDelayMasksAHiddenStep) {
+  const World world = build_pair_world(
+      {make_fault("b", "clock_step", "start_s=6, duration_s=0.1, is_hidden=true")});
+  TestRun run(Overrides{});
+  auto& deliveries = run.record.call_ends[1].deliveries;
+  // Frames have had their usual delay since the step.
+  deliveries.back().delay = 150ms;
+  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 1U);
+  // No frame has arrived since the step.
+  deliveries.erase(deliveries.begin() + 100, deliveries.end() - 1);
+  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 0U);
+  // The step explains only 100 ms.
+  deliveries.back().delay = 211ms;
+  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 1U);
+}
+
 TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
   TestRun run(Overrides{});
   run.record.call_ends[1].deliveries.back().delay = 111ms;
