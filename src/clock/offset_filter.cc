@@ -82,7 +82,7 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   min_rtt = std::min(min_rtt, rtt);
   idle_delay = std::min(idle_delay, rtt / 2);
   if (rtt > min_rtt + kRttJitter) return;
-  if (confirmation_count > 0) idle_duration += std::min(now - sample_time, kMaxSampleInterval);
+  if (confirmation_count > 0) idle_duration += std::clamp(now - sample_time, {}, kMaxSampleInterval);
   const Duration midpoint = trip_bounds.get_midpoint();
   if (has_idle_offset) {
     offset_jitter = std::max(offset_jitter * 7 / 8, std::min(get_shift(midpoint), kRttJitter));

@@ -12,8 +12,8 @@ constexpr Duration kUnboundedMargin = 1h;
 constexpr Duration kMinRoundTripInterval = 800ms;
 // These suffice to confirm a route, and do not wait for that interval.
 constexpr std::uint8_t kInitialRoundTripCount = 3;
-// Drift widens a report by 2 ms on each side in this time.
-constexpr Duration kReportInterval = 10s;
+// Drift widens a report by 6 ms on each side in this time.
+constexpr Duration kReportInterval = 30s;
 // The interval while the offset is in doubt, in which devices measure their servers again.
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
@@ -111,7 +111,7 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
 
 bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
   const Duration midpoint = bounds.get_midpoint();
-  return server_offset_ && (server_offset_->likely + kTolerance).overlaps({midpoint, midpoint}) &&
+  return server_offset_ && server_offset_->likely.overlaps({midpoint - kDelayJitter, midpoint + kDelayJitter}) &&
          bounds.get_width() < server_offset_->proven.get_width() + 2 * kAsymmetryMargin;
 }
 
