@@ -63,7 +63,7 @@ Duration OffsetFilter::Route::get_shift(Duration midpoint) const {
 
 bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
   const Duration midpoint = trip_bounds.get_midpoint();
-  return !is_mixed && is_confirmed() &&
+  return !is_mixed && confirmation_count >= kMinConfirmationCount &&
          std::chrono::abs(trip_bounds.get_width() - min_rtt) <= kRttJitter &&
          get_shift(midpoint) > kRttJitter + 2 * offset_jitter;
 }
@@ -143,8 +143,7 @@ bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Durati
   const OffsetRange supported_range = estimate_->likely + OffsetRange{-max_error, max_error};
   return !get_credible_range().overlaps(bounds) ||
          (route.shows_step(bounds) &&
-          (&route == &routes_.front() || supported_range.overlaps(route.idle_offset)) &&
-          !estimate_->likely.overlaps({midpoint - kRttJitter, midpoint + kRttJitter})) ||
+          (&route == &routes_.front() || supported_range.overlaps(route.idle_offset))) ||
          (is_idle && !supported_range.overlaps({midpoint, midpoint}));
 }
 

@@ -14,10 +14,12 @@ constexpr Duration kMinRoundTripInterval = 800ms;
 constexpr std::uint8_t kInitialRoundTripCount = 3;
 // Drift widens a report by 6 ms on each side in this time.
 constexpr Duration kReportInterval = 30s;
-// The interval while the offset is in doubt, in which devices measure their servers again.
+// The interval with references, or while the offset is in doubt, in which devices measure their servers again.
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
+// A path of two cellular links, with jitter.
+constexpr Duration kUsualRtt = 4 * kUsualLinkDelay + 2 * kDelayJitter;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -200,7 +202,7 @@ void PeerClock::update_common_offsets() {
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
   if (previous_offset && server_offset_ &&
-      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance)) {
+      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance + kTolerance)) {
     // One device has noticed a step, and the other may have stepped too. Only a lower offset is
     // safe.
     distrusts_servers_ = server_offset_->likely.lower > previous_offset->likely.lower;
@@ -228,10 +230,13 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
     return measured;
   }
   const OffsetRange proven = measured.proven.narrow_to(server.proven);
-  OffsetRange likely = proven.narrow_to(server.likely).narrow_to(measured.likely);
+  const bool is_precise = measured.likely.get_width() <= kTolerance.get_width();
+  OffsetRange likely = proven.narrow_to(server.likely);
+  if (is_precise) likely = likely.narrow_to(measured.likely);
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.
-  if (measured.proven.get_width() < server.proven.get_width() + 2 * kAsymmetryMargin) {
+  if (measured.proven.get_width() <
+ std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
     Duration limit = measured.likely.lower;
     if (measured.likely.get_width() > 2 * kDelayJitter)
       limit = std::max(limit, measured.proven.get_midpoint());
@@ -270,8 +275,8 @@ bool PeerClock::needs_round_trip(Duration slack) const {
 }
 
 bool PeerClock::needs_report(TimePoint now) const {
-  const bool is_in_doubt = distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
-  return now - report_time_ > (is_in_doubt ? kMinReportInterval : kReportInterval);
+  const bool is_urgent = reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
+  return now - report_time_ > (is_urgent ? kMinReportInterval : kReportInterval);
 }
 
 }  // namespace roamlink
