@@ -42,9 +42,8 @@ struct LinkReachability {
   /// How far the last RTT to a relay exceeded the lowest one. Raises no event.
   Duration queueing_delay{};
   TimePoint sample_send_time = kDistantPast;  ///< Of the request that measured `queueing_delay`.
-  /// The largest over the relays that answer, and the least queue. They raise no event.
-  LinkAsymmetry asymmetry;
-  Duration min_downlink_queue{};
+  Duration min_downlink_queue{};  ///< The part of `queueing_delay` that is not the uplink's.
+  LinkAsymmetry asymmetry;  ///< The largest over the relays that answer. Raises no event.
   /// When a relay was last found to have lost the binding, as in a restart.
   TimePoint rebind_time = kDistantPast;
 };

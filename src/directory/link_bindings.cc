@@ -380,6 +380,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   const Duration rtt = now - request->send_time;
   sample_clock(slot, response, request->send_time, now);
   reachability_.queueing_delay = rtt - state.get_min_rtt();
+  reachability_.min_downlink_queue = state.get_delays().min_downlink_queue;
   reachability_.sample_send_time = request->send_time;
   HomeRelay& relay = *pool_.find_relay(slot.binding.server);
   if (was_proven && !state.is_proven() && old_address == response.observed_address) {
@@ -484,15 +485,12 @@ void LinkBindings::update_delays() {
   reachability_.min_server_rtt = nearest.state.get_min_rtt();
   using ExtraDelay = decltype(RelayBinding::extra_delay);
   auto& [uplink_excess, downlink_excess] = reachability_.asymmetry = {};
-  reachability_.min_downlink_queue = nearest.state.get_delays().min_downlink_queue;
   for (Slot& slot : slots_) {
     if (!slot.state.is_answering()) continue;
     // A queue on the way to only some relays may be on the way to a peer too.
     const LinkDelays& delays = slot.state.get_delays();
     uplink_excess = std::max(uplink_excess, delays.asymmetry.max_uplink_excess);
     downlink_excess = std::max(downlink_excess, delays.asymmetry.max_downlink_excess);
-    reachability_.min_downlink_queue =
-        std::min(reachability_.min_downlink_queue, delays.min_downlink_queue);
     const Duration extra_delay = (slot.state.get_min_rtt() - nearest.state.get_min_rtt()) / 2;
     slot.binding.extra_delay =
         std::chrono::floor<ExtraDelay>(std::min<Duration>(extra_delay, ExtraDelay::max()));
@@ -562,8 +560,8 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .sustained_server_rtt = reachability_.sustained_server_rtt,
                            .queueing_delay = reachability_.queueing_delay,
                            .sample_send_time = reachability_.sample_send_time,
-                           .asymmetry = reachability_.asymmetry,
                            .min_downlink_queue = reachability_.min_downlink_queue,
+                           .asymmetry = reachability_.asymmetry,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
     if (!is_advertised(slot)) continue;
