@@ -216,18 +216,19 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
       each.plateau_start.reset();
     }
   }
-  Duration decrease{};
+  const bool is_faster = bound < estimate_->proven.upper - kDelayJitter;
+  bool has_changed = is_shifted;
   const auto apply_bound = [&](OffsetRange& range) {
-    decrease = std::max(decrease, range.upper - bound);
+    has_changed |= bound < range.upper;
     range.upper = std::clamp(bound, range.lower, range.upper);
   };
   apply_bound(estimate_->proven);
   for (Route& each : routes_) {
     if (each.bounds && each.inbound_route == inbound_route) apply_bound(*each.bounds);
   }
-  if (is_shifted || decrease > Duration{}) estimate_->likely = compute_likely_range(routes_);
+  if (has_changed) estimate_->likely = compute_likely_range(routes_);
   if (is_shifted) return BoundResult::kShifted;
-  return decrease > kDelayJitter ? BoundResult::kFaster : BoundResult::kConsistent;
+  return is_faster ? BoundResult::kFaster : BoundResult::kConsistent;
 }
 
 void OffsetFilter::set_initial_bounds(const OffsetRange& bounds, TimePoint now) {
