@@ -52,6 +52,9 @@ void OffsetFilter::Route::compare_with_faster_routes(const OffsetRange& likely) 
   // is kept, because the faster routes may be gone, and their ranges then widen.
   const Duration max_delay = std::min(likely.upper - bounds->lower, bounds->upper - likely.lower);
   if (max_delay + kAsymmetryMargin < idle_delay) idle_delay = std::max(max_delay, Duration{});
+  // A small and constant difference is likelier a step of a clock while the link changed.
+  if (confirmation_count >= kMinConfirmationCount && min_rtt / 2 - idle_delay <= 2 * kAsymmetryMargin + kDelayJitter)
+    idle_delay = min_rtt / 2;
   // It has met no queue if it agrees with them.
   const Duration min_delay = std::min(likely.lower - bounds->lower, bounds->upper - likely.upper);
   is_verified |= min_delay + kRttJitter >= min_rtt / 2;
