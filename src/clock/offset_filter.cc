@@ -53,7 +53,7 @@ void OffsetFilter::Route::compare_with_faster_routes(const OffsetRange& likely) 
   const Duration max_delay = std::min(likely.upper - bounds->lower, bounds->upper - likely.lower);
   if (max_delay + kAsymmetryMargin < idle_delay) idle_delay = std::max(max_delay, Duration{});
   // A small and constant difference is likelier a step of a clock while the link changed.
-  if (confirmation_count >= kMinConfirmationCount && min_rtt / 2 - idle_delay <= 2 * kAsymmetryMargin + kDelayJitter)
+  if (confirmation_count >= kMinConfirmationCount && min_rtt / 2 - idle_delay <= 2 * kAsymmetryMargin)
     idle_delay = min_rtt / 2;
   // It has met no queue if it agrees with them.
   const Duration min_delay = std::min(likely.lower - bounds->lower, bounds->upper - likely.upper);
@@ -210,7 +210,7 @@ OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uin
       route != routes_.end()
           ? std::min(route->idle_offset.lower, estimate_->likely.lower) + route->min_rtt / 2 - bound
           : 0ms;
-  const bool is_shifted = shift > kRttJitter;
+  const bool is_shifted = route != routes_.end() && shift > kRttJitter + 2 * route->offset_jitter;
   if (is_shifted) {
     estimate_->proven.lower -= shift;
     for (Route& each : routes_) {
