@@ -65,7 +65,8 @@ class CallChecker {
           history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
       if (!step.is_hidden || frame.delay - scenario_.voice.deadline > step.size) return false;
       Duration masking_delay = scenario_.voice.deadline;
-      for (const TruePath& path : paths) masking_delay = std::min(masking_delay, path.delay + step.size);
+      for (const TruePath& path : paths)
+        masking_delay = std::min(masking_delay, path.delay + step.size);
       return std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& other) {
         const RunTime delivery_time = history_.get_delivery_time(other);
         return delivery_time - other.delay > step.time && delivery_time < time - 1s &&

@@ -53,7 +53,8 @@ void OffsetFilter::Route::compare_with_faster_routes(const OffsetRange& likely) 
   const Duration max_delay = std::min(likely.upper - bounds->lower, bounds->upper - likely.lower);
   if (max_delay + kAsymmetryMargin < idle_delay) idle_delay = std::max(max_delay, Duration{});
   // A small and constant difference is likelier a step of a clock while the link changed.
-  if (confirmation_count >= kMinConfirmationCount && min_rtt / 2 - idle_delay <= 2 * kAsymmetryMargin)
+  if (confirmation_count >= kMinConfirmationCount &&
+      min_rtt / 2 - idle_delay <= 2 * kAsymmetryMargin)
     idle_delay = min_rtt / 2;
   // It has met no queue if it agrees with them.
   const Duration min_delay = std::min(likely.lower - bounds->lower, bounds->upper - likely.upper);
@@ -85,7 +86,8 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   min_rtt = std::min(min_rtt, rtt);
   idle_delay = std::min(idle_delay, rtt / 2);
   if (rtt > min_rtt + kRttJitter) return;
-  if (confirmation_count > 0) idle_duration += std::clamp(now - sample_time, {}, kMaxSampleInterval);
+  if (confirmation_count > 0)
+    idle_duration += std::clamp(now - sample_time, {}, kMaxSampleInterval);
   const Duration midpoint = trip_bounds.get_midpoint();
   if (has_idle_offset) {
     offset_jitter = std::max(offset_jitter * 7 / 8, std::min(get_shift(midpoint), kRttJitter));
@@ -246,7 +248,8 @@ void OffsetFilter::discard_bounds() {
     route.bounds.reset();
     route.held_lower = kDistantPast.time_since_epoch();
     // One round trip with the known RTT confirms a new offset.
-    route.confirmation_count = std::min<std::uint8_t>(route.confirmation_count, kMinConfirmationCount - 1);
+    route.confirmation_count =
+        std::min<std::uint8_t>(route.confirmation_count, kMinConfirmationCount - 1);
     route.has_idle_offset = false;
   }
 }

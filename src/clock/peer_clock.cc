@@ -14,7 +14,8 @@ constexpr Duration kMinRoundTripInterval = 800ms;
 constexpr std::uint8_t kInitialRoundTripCount = 3;
 // Drift widens a report by 6 ms on each side in this time.
 constexpr Duration kReportInterval = 30s;
-// The interval with references, or while the offset is in doubt, in which devices measure their servers again.
+// The interval with references, or while the offset is in doubt, in which devices measure their
+// servers again.
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
@@ -113,7 +114,8 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
 
 bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
   const Duration midpoint = bounds.get_midpoint();
-  return server_offset_ && server_offset_->likely.overlaps({midpoint - kDelayJitter, midpoint + kDelayJitter}) &&
+  return server_offset_ &&
+         server_offset_->likely.overlaps({midpoint - kDelayJitter, midpoint + kDelayJitter}) &&
          bounds.get_width() < server_offset_->proven.get_width() + 2 * kAsymmetryMargin;
 }
 
@@ -202,7 +204,8 @@ void PeerClock::update_common_offsets() {
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
   if (previous_offset && server_offset_ &&
-      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance + kTolerance)) {
+      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance +
+                                       kTolerance)) {
     // One device has noticed a step, and the other may have stepped too. Only a lower offset is
     // safe.
     distrusts_servers_ = server_offset_->likely.lower > previous_offset->likely.lower;
@@ -236,7 +239,7 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.
   if (measured.proven.get_width() <
- std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
+      std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
     Duration limit = measured.likely.lower;
     if (measured.likely.get_width() > 2 * kDelayJitter)
       limit = std::max(limit, measured.proven.get_midpoint());
@@ -275,7 +278,8 @@ bool PeerClock::needs_round_trip(Duration slack) const {
 }
 
 bool PeerClock::needs_report(TimePoint now) const {
-  const bool is_urgent = reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
+  const bool is_urgent =
+      reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
   return now - report_time_ > (is_urgent ? kMinReportInterval : kReportInterval);
 }
 

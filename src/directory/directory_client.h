@@ -43,7 +43,7 @@ struct LinkReachability {
   Duration queueing_delay{};
   TimePoint sample_send_time = kDistantPast;  ///< Of the request that measured `queueing_delay`.
   Duration min_downlink_queue{};  ///< The part of `queueing_delay` that is not the uplink's.
-  LinkAsymmetry asymmetry;  ///< The largest over the relays that answer. Raises no event.
+  LinkAsymmetry asymmetry;        ///< The largest over the relays that answer. Raises no event.
   /// When a relay was last found to have lost the binding, as in a restart.
   TimePoint rebind_time = kDistantPast;
 };
