@@ -1,8 +1,9 @@
 #include "path/packet_sender.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "path/clock_offset.h"
+#include "clock/peer_clock.h"
 #include "wire/peer_datagram.h"
 
 namespace roamlink {
@@ -77,10 +78,30 @@ void PacketSender::record_answer(TimePoint send_time) {
 void PacketSender::stamp_payload(const SupervisedLink& link, RealtimePayload& payload,
                                  TimePoint now) const {
   payload.sender_link = link.get_id();
-  payload.timestamp = ClockOffset::make_timestamp(now);
+  payload.timestamp = PeerClock::make_timestamp(now);
   payload.clock_epoch = clock_epoch_;
-  payload.link_excess =
-      payload.responses.empty() ? std::nullopt : context_.links.get_sender_excess(link, now);
+  payload.clock_report.clear();
+  payload.link_asymmetry = payload.responses.empty()
+                               ? LinkAsymmetry{}
+                               : context_.directory.get_reachability(link.get_id()).asymmetry;
+}
+
+void PacketSender::attach_clock_report(RealtimePayload& payload, TimePoint now) {
+  const DeviceClock& clock = context_.directory.get_clock();
+  if (std::exchange(clock_revision_, clock.get_revision()) != clock.get_revision())
+    clock_report_count_ = kClockReportCopyCount;
+  if (clock_report_count_ == 0 && !payload.requests_clock_report) return;
+  ClockReport report = clock.make_report(peer_servers_, now);
+  if (report.empty()) {
+    // This device knows no clock that the peer could.
+    payload.requests_clock_report = false;
+    clock_report_count_ = 0;
+  } else if (clock_report_count_ > 0 &&
+             estimate_encoded_size(payload) + estimate_clock_report_size(report.size()) <=
+                 kMinMtuPayloadSize) {
+    payload.clock_report = std::move(report);
+    --clock_report_count_;
+  }
 }
 
 void PacketSender::record_round_trip(const Path& path, Duration rtt, TimePoint now) {
@@ -119,6 +140,7 @@ std::optional<std::uint64_t> PacketSender::send_realtime(Path& path, RealtimePay
   // An urgent challenge is answered several times.
   if (payload.challenge && is_overloaded(*path.local, now)) payload.is_urgent = false;
   stamp_payload(*path.local, payload, now);
+  attach_clock_report(payload, now);
   Packet packet(payload);
   return send_on_path(path, packet, now);
 }
@@ -127,7 +149,10 @@ std::optional<std::uint64_t> PacketSender::send_shared(Path& path, RealtimePaylo
                                                        const Listener& listener, TimePoint now) {
   const LinkId link = path.local->get_id();
   stamp_payload(*path.local, payload, now);
-  if (!path.is_relayed() || is_virtual_link(link) || !FanOutSender::can_share(payload)) {
+  // A shared packet has no room for a clock report.
+  const bool has_new_clock = clock_revision_ != context_.directory.get_clock().get_revision();
+  if (!path.is_relayed() || is_virtual_link(link) || has_new_clock ||
+      !FanOutSender::can_share(payload)) {
     return send_realtime(path, payload, now);
   }
   if (!admit_media(path, TrafficClass::kVoice, now)) return std::nullopt;
@@ -175,8 +200,8 @@ std::optional<std::uint64_t> PacketSender::send_transfer(Path& path, PacketSpace
 }
 
 void PacketSender::restart_home_rotation(const CandidateSet& candidates) {
-  home_order_ =
-      rank_home_servers(context_.directory.get_pool_map().get_home_servers(peer_), candidates);
+  peer_servers_ = context_.directory.get_pool_map().get_home_servers(peer_);
+  home_order_ = rank_home_servers(peer_servers_, candidates);
   addressed_count_ = 0;
 }
 

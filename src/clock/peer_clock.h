@@ -1,0 +1,135 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "clock/device_clock.h"
+#include "clock/offset_filter.h"
+
+namespace roamlink {
+
+/// A reading of the peer's clock, relative to an arbitrary origin.
+struct PeerTime {
+  Duration since_origin{};
+
+  friend auto operator<=>(const PeerTime&, const PeerTime&) = default;
+  friend PeerTime operator-(PeerTime time, Duration duration) {
+    return {time.since_origin - duration};
+  }
+};
+
+/// Converts the timestamps of one peer to the local clock, and bounds the error.
+///
+/// The offset is known from time references at both ends, from clocks that both devices have
+/// measured, and from the connection's own packets, in that order of precedence. Whatever
+/// contradicts those packets is ignored. Performs no I/O and reads no clock.
+class PeerClock {
+ public:
+  /// `device` must outlive the clock. `handshake_time` is when this device first sent its handshake
+  /// message. The peer sent all its packets after that, which gives the first lower bound.
+  PeerClock(DeviceClock& device, TimePoint handshake_time)
+      : device_(device), handshake_time_(handshake_time) {}
+
+  /// Returns the timestamp of a packet that is sent at `now`.
+  [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
+
+  /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
+  /// `route` is equal for packets that came over the same links and relay.
+  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route = 0);
+  /// Follows `record_inbound` for the packet that carried `report`.
+  void record_report(const ClockReport& report);
+  /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
+  /// its estimated delay. Follows `record_inbound` for the packet that reported this. Returns
+  /// `std::nullopt` if either clock may have stepped during the round trip.
+  std::optional<Duration> record_outbound(TimePoint send_time, PeerTime arrival_time,
+                                          const RouteBaseline& baseline = {});
+  /// These discard all bounds, because a clock has gained or lost an unknown time. The next inbound
+  /// packet must have a timestamp from after that.
+  void handle_peer_discontinuity();
+  void handle_local_discontinuity(TimePoint now);
+
+  [[nodiscard]] TimePoint to_local_time(PeerTime time) const {
+    return TimePoint(time.since_origin + offset_);
+  }
+  /// Returns what a receiver subtracts from a deadline: the most by which `to_local_time` can be
+  /// too late, and the time to hand over a frame. Without queues, that is about 16 ms at most.
+  [[nodiscard]] Duration get_deadline_margin() const;
+  /// Returns the margin that a sender expects its peer to subtract. The peer enforces its own.
+  [[nodiscard]] Duration get_peer_margin() const;
+  /// Returns false from a discontinuity, or a packet that proves a step, until the next round trip.
+  /// The margin then exceeds every deadline.
+  [[nodiscard]] bool is_bounded() const { return is_bounded_; }
+  /// Returns whether the receiver should start a round trip, after the last inbound packet carried
+  /// a frame with `slack` until its expiry. `slack` is negative for a dropped frame.
+  [[nodiscard]] bool needs_round_trip(Duration slack) const;
+  /// Returns whether a request that is sent at `now` should ask for the peer's report.
+  [[nodiscard]] bool needs_report(TimePoint now) const;
+
+ private:
+  /// With a longer queue in every round trip, frames look late in spite of the error.
+  static constexpr Duration kMaxDoubt = 60ms;
+
+  /// Distrusts the offsets of both devices, which may not have noticed the step.
+  void record_step();
+  void discard_peer_reference();
+  /// Compares the offsets of both devices.
+  void update_common_offsets();
+  /// These narrow the ranges of the connection's own packets.
+  [[nodiscard]] OffsetRange apply_reference(const OffsetRange& proven);
+  [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
+  /// Returns whether a round trip with `bounds` met no long queue and agrees with `server_offset_`.
+  [[nodiscard]] bool confirms_server_offset(const OffsetRange& bounds) const;
+  /// A queue may begin after the links' last measurement. Returns `baseline` with the queue that
+  /// the first relayed round trips show, which a direct path has room for.
+  [[nodiscard]] RouteBaseline add_unmeasured_queue(Duration rtt, RouteBaseline baseline);
+  /// Without a common clock, inbound packets give the offset if only the outbound direction has a
+  /// queue. Records whether the links' measurements and the round trip of `rtt` show that.
+  void record_queue_direction(Duration rtt, const RouteBaseline& baseline);
+  void update_offset();
+
+  DeviceClock& device_;
+  TimePoint handshake_time_;
+  OffsetFilter filter_{
+      2 * kUsualLinkDelay,
+      kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
+
+  /// Of the last inbound packet.
+  TimePoint arrival_time_ = kDistantPast;
+  PeerTime send_time_;
+  std::uint64_t inbound_route_ = 0;
+
+  /// The peer's offsets, modulo the period of `ClockReading::timestamp`.
+  std::vector<DeviceClock::Offset> peer_offsets_;
+  TimePoint report_time_ = kDistantPast;
+  PeerTime report_send_time_{Duration::min()};
+  /// The differences between the offsets of both devices, as of `comparison_time_`.
+  std::optional<OffsetEstimate> reference_offset_;
+  std::optional<OffsetEstimate> server_offset_;
+  TimePoint comparison_time_;
+  std::uint32_t compared_sample_count_ = 0;
+
+  Duration offset_{};
+  Duration max_error_ = kAsymmetryMargin;  ///< By which `offset_` can be too high.
+  TimePoint round_trip_time_ = kDistantPast;
+  TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock.
+  /// The base delay of inbound packets, and until when they are known to meet no queue.
+  Duration inbound_delay_{};
+  TimePoint idle_inbound_end_time_ = kDistantPast;
+  Duration unmeasured_queue_{};
+  /// Earlier readings of the peer's clock may precede a step.
+  PeerTime min_peer_time_{Duration::min()};
+  std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
+  bool is_bounded_ = true;
+  /// `server_offset_` has not agreed with a round trip since a step.
+  bool distrusts_servers_ = false;
+  /// `server_offset_` shows a step, so the next round trip replaces the bounds of earlier packets.
+  bool needs_restart_ = false;
+  /// The two directions of the last round trip may have crossed servers at different distances.
+  bool may_be_asymmetric_ = false;
+  bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
+  /// A packet was faster than all before it, which a step explains as well as a faster route.
+  bool is_unverified_ = true;
+};
+
+}  // namespace roamlink
