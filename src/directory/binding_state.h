@@ -2,11 +2,12 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "base/time_util.h"
-#include "directory/base_rtt_estimator.h"
+#include "clock/device_clock.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -58,11 +59,11 @@ class BindingState {
 
   [[nodiscard]] const std::optional<Duration>& get_smoothed_rtt() const { return smoothed_rtt_; }
   [[nodiscard]] Duration get_rtt_variation() const { return rtt_variation_; }
-  [[nodiscard]] Duration get_min_rtt() const { return base_rtt_.get_rtt(); }
-  [[nodiscard]] const std::optional<DelayExcess>& get_delay_excess() const {
-    return base_rtt_.get_excess();
-  }
-  void handle_clock_discontinuity(TimePoint now) { base_rtt_.handle_clock_discontinuity(now); }
+  /// Returns the RTT without queues: the lowest sample, or `LinkDelays::base_rtt`.
+  /// Returns `Duration::max()` before the first sample.
+  [[nodiscard]] Duration get_min_rtt() const { return delays_.base_rtt.value_or(lowest_rtt_); }
+  [[nodiscard]] const LinkDelays& get_delays() const { return delays_; }
+  void set_delays(const LinkDelays& delays) { delays_ = delays; }
 
  private:
   /// Covers the requests that a new link sends during a round trip of a few seconds.
@@ -80,7 +81,8 @@ class BindingState {
   Request last_request_{kDistantPast};
   std::optional<Duration> smoothed_rtt_;
   Duration rtt_variation_{};
-  BaseRttEstimator base_rtt_;
+  Duration lowest_rtt_ = Duration::max();
+  LinkDelays delays_;
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;
 };

@@ -1,0 +1,286 @@
+#include "clock/peer_clock.h"
+
+#include <utility>
+
+namespace roamlink {
+namespace {
+
+constexpr Duration kDeliveryMargin = 1ms;
+// Exceeds every deadline.
+constexpr Duration kUnboundedMargin = 1h;
+// Limits the round trips for frames that a queue has made late, since they add to that queue.
+constexpr Duration kMinRoundTripInterval = 800ms;
+// These suffice to confirm a route, and do not wait for that interval.
+constexpr std::uint8_t kInitialRoundTripCount = 3;
+// Drift widens a report by 6 ms on each side in this time.
+constexpr Duration kReportInterval = 30s;
+// The interval with references, or while the offset is in doubt, in which devices measure their
+// servers again.
+constexpr Duration kMinReportInterval = 4s;
+// Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
+constexpr Duration kQueueDirectionLifetime = 5s;
+// A path of two cellular links, with jitter.
+constexpr Duration kUsualRtt = 4 * kUsualLinkDelay + 2 * kDelayJitter;
+// By which two estimates of one offset differ through jitter.
+constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
+
+}  // namespace
+
+std::uint32_t PeerClock::make_timestamp(TimePoint now) {
+  return static_cast<std::uint32_t>(
+      std::chrono::floor<TimestampTicks>(now.time_since_epoch()).count());
+}
+
+PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route) {
+  const bool is_first = arrival_time_ == kDistantPast;
+  const Duration previous_delay = is_first ? Duration{} : arrival_time_ - to_local_time(send_time_);
+  const std::int64_t expected_ticks =
+      is_first ? timestamp : (now.time_since_epoch() - offset_) / kTimestampTick;
+  send_time_ = {expand_truncated(timestamp, kTimestampBits, expected_ticks) * kTimestampTick};
+  arrival_time_ = now;
+  inbound_route_ = route;
+  const Duration bound = now.time_since_epoch() - send_time_.since_origin;
+
+  bool is_step = std::exchange(has_discontinuity_, false);
+  if (is_first && is_bounded_) {
+    filter_.set_initial_bounds({bound - std::max(now - handshake_time_, {}), bound}, now);
+  } else if (is_bounded_) {
+    const OffsetFilter::BoundResult result = filter_.add_upper_bound(bound, route, now);
+    if (result != OffsetFilter::BoundResult::kConsistent) {
+      is_unverified_ = true;
+      min_peer_time_ = send_time_;
+    }
+    if (result == OffsetFilter::BoundResult::kShifted) record_step();
+    if (result == OffsetFilter::BoundResult::kDisjoint) {
+      // A queue or a slower path hides a part of the step, so nothing bounds its size.
+      filter_.discard_bounds();
+      record_step();
+      is_bounded_ = false;
+      is_step = true;
+    }
+  }
+  if (is_step) {
+    offset_ = bound - previous_delay;
+    min_peer_time_ = send_time_;
+  }
+  update_offset();
+  return send_time_;
+}
+
+void PeerClock::record_report(const ClockReport& report) {
+  if (send_time_ < std::max(report_send_time_, min_peer_time_)) return;
+  report_time_ = arrival_time_;
+  report_send_time_ = send_time_;
+  peer_offsets_.clear();
+  for (const ClockReading& reading : report) {
+    const Duration lower = reading.timestamp * kTimestampTick - send_time_.since_origin;
+    const OffsetRange likely{lower, lower + reading.likely_width};
+    peer_offsets_.push_back(
+        {reading.source,
+         {likely + OffsetRange{-reading.max_decrease, reading.max_increase}, likely}});
+  }
+  update_common_offsets();
+  update_offset();
+}
+
+std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime arrival_time,
+                                                   const RouteBaseline& baseline) {
+  if (arrival_time < min_peer_time_ || send_time < discontinuity_time_) return std::nullopt;
+  const Duration upper = arrival_time_.time_since_epoch() - send_time_.since_origin;
+  const Duration lower = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
+  if (lower > upper) return std::nullopt;
+  if (distrusts_servers_ && confirms_server_offset({lower, upper})) {
+    distrusts_servers_ = false;
+    const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
+    needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
+  }
+  if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
+  if (filter_
+          .add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline),
+                          arrival_time_, inbound_route_)
+          .is_step)
+    record_step();
+  if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
+      round_trip_count_ < kInitialRoundTripCount) {
+    ++round_trip_count_;
+  }
+  is_bounded_ = true;
+  may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
+  record_queue_direction(upper - lower, baseline);
+  is_unverified_ = false;
+  update_offset();
+  return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
+  const Duration midpoint = bounds.get_midpoint();
+  return server_offset_ &&
+         server_offset_->likely.overlaps({midpoint - kDelayJitter, midpoint + kDelayJitter}) &&
+         bounds.get_width() < server_offset_->proven.get_width() + 2 * kAsymmetryMargin;
+}
+
+RouteBaseline PeerClock::add_unmeasured_queue(Duration rtt, RouteBaseline baseline) {
+  if (server_offset_ || arrival_time_ - handshake_time_ > kQueueDirectionLifetime) return baseline;
+  if (baseline.may_be_shorter) {
+    baseline.max_inbound_excess = std::max(baseline.max_inbound_excess, unmeasured_queue_);
+  } else if (!baseline.is_mixed) {
+    const Duration queue = rtt - 2 * baseline.max_base_delay - baseline.max_outbound_excess;
+    unmeasured_queue_ = queue > 2 * kAsymmetryMargin ? queue : Duration{};
+  }
+  return baseline;
+}
+
+void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseline) {
+  if (baseline.max_inbound_excess > Duration{}) {
+    idle_inbound_end_time_ = kDistantPast;
+  } else if (baseline.max_outbound_excess > Duration{} && !baseline.is_mixed) {
+    const Duration delay = (rtt - baseline.max_outbound_excess) / 2;
+    const bool is_explained = std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
+    if (is_explained) inbound_delay_ = baseline.max_base_delay;
+    if (is_explained || arrival_time_ < idle_inbound_end_time_)
+      idle_inbound_end_time_ = arrival_time_ + kQueueDirectionLifetime;
+  }
+}
+
+void PeerClock::handle_peer_discontinuity() {
+  filter_.discard_bounds();
+  peer_offsets_.clear();
+  report_time_ = kDistantPast;
+  report_send_time_ = {Duration::min()};
+  reference_offset_ = server_offset_ = std::nullopt;
+  distrusts_servers_ = false;
+  is_bounded_ = false;
+  has_discontinuity_ = true;
+  idle_inbound_end_time_ = kDistantPast;
+  round_trip_count_ = 0;
+}
+
+void PeerClock::handle_local_discontinuity(TimePoint now) {
+  discontinuity_time_ = now;
+  handle_peer_discontinuity();
+}
+
+void PeerClock::record_step() {
+  discard_peer_reference();
+  report_send_time_ = {Duration::min()};
+  distrusts_servers_ = true;
+  round_trip_count_ = 0;
+}
+
+void PeerClock::discard_peer_reference() {
+  std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
+    return offset.source == ClockSource::kReference;
+  });
+  reference_offset_.reset();
+}
+
+void PeerClock::update_common_offsets() {
+  const OffsetRange change = DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  const std::optional<OffsetEstimate> previous_offset = std::exchange(server_offset_, std::nullopt);
+  reference_offset_.reset();
+  compared_sample_count_ = device_.get_sample_count();
+  comparison_time_ = arrival_time_;
+  if (peer_offsets_.empty()) return;
+  const OffsetRange drift = DriftRange{}.get_change(arrival_time_ - report_time_);
+  absl::InlinedVector<OffsetEstimate, kMaxClockReadingCount> server_offsets;
+  std::optional<OffsetEstimate> pool_offset;
+  for (const DeviceClock::Offset& local : device_.get_offsets(arrival_time_)) {
+    const auto peer = std::ranges::find(peer_offsets_, local.source, &DeviceClock::Offset::source);
+    if (peer == peer_offsets_.end()) continue;
+    const OffsetEstimate difference = peer->estimate + drift - local.estimate;
+    const Duration period = kTimestampTick * (1 << kReadingTimestampBits);
+    const Duration distance = offset_ - difference.likely.get_midpoint();
+    const Duration shift =
+        (distance + (distance < Duration{} ? -period : period) / 2) / period * period;
+    const OffsetEstimate offset = difference + OffsetRange{shift, shift};
+    if (local.source == ClockSource::kReference) {
+      reference_offset_ = offset;
+    } else if (local.source == ClockSource::kPool) {
+      pool_offset = offset;
+    } else {
+      server_offsets.push_back(offset);
+    }
+  }
+  // A common server's own error cancels out.
+  server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
+  if (previous_offset && server_offset_ &&
+      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance +
+                                       kTolerance)) {
+    // One device has noticed a step, and the other may have stepped too. Only a lower offset is
+    // safe.
+    distrusts_servers_ = server_offset_->likely.lower > previous_offset->likely.lower;
+    needs_restart_ = !distrusts_servers_;
+    is_unverified_ = true;
+  }
+}
+
+OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
+  if (!reference_offset_) return proven;
+  const OffsetRange reference =
+      reference_offset_->proven + DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  if (proven.overlaps(reference)) return proven.narrow_to(reference);
+  device_.record_reference_conflict();
+  discard_peer_reference();
+  return proven;
+}
+
+OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
+  if (!server_offset_) return measured;
+  const OffsetEstimate server =
+      *server_offset_ + DriftRange{}.get_change(arrival_time_ - comparison_time_);
+  if (distrusts_servers_ || !measured.proven.overlaps(server.likely + kTolerance) ||
+      !measured.proven.overlaps(server.proven)) {
+    return measured;
+  }
+  const OffsetRange proven = measured.proven.narrow_to(server.proven);
+  const bool is_precise = measured.likely.get_width() <= kTolerance.get_width();
+  OffsetRange likely = proven.narrow_to(server.likely);
+  if (is_precise) likely = likely.narrow_to(measured.likely);
+  // Unless the connection's round trips are much slower, they are as credible as those to the
+  // servers, which may all have met a queue or precede a step.
+  if (measured.proven.get_width() <
+      std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
+    Duration limit = measured.likely.lower;
+    if (measured.likely.get_width() > 2 * kDelayJitter)
+      limit = std::max(limit, measured.proven.get_midpoint());
+    if (may_be_asymmetric_) limit += 2 * kDelayJitter;
+    likely.lower = std::clamp(limit, proven.lower, likely.lower);
+  }
+  return {proven, likely};
+}
+
+void PeerClock::update_offset() {
+  const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
+  if (!measured) return;
+  if (compared_sample_count_ != device_.get_sample_count()) update_common_offsets();
+  const OffsetRange bounds = apply_reference(measured->proven);
+  auto [proven, likely] = apply_servers({bounds, bounds.narrow_to(measured->likely)});
+  if (!server_offset_ && arrival_time_ < idle_inbound_end_time_)
+    likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
+  offset_ = likely.get_midpoint();
+  max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
+}
+
+Duration PeerClock::get_deadline_margin() const {
+  return is_bounded_ ? max_error_ + kDeliveryMargin : kUnboundedMargin;
+}
+
+Duration PeerClock::get_peer_margin() const {
+  return std::min(get_deadline_margin(), kAsymmetryMargin + kDeliveryMargin);
+}
+
+bool PeerClock::needs_round_trip(Duration slack) const {
+  if (is_unverified_ || !is_bounded_) return true;
+  const bool may_improve = round_trip_count_ < kInitialRoundTripCount &&
+                           slack + max_error_ - kAsymmetryMargin > Duration{};
+  return slack < Duration{} &&
+         (may_improve || arrival_time_ - round_trip_time_ > kMinRoundTripInterval);
+}
+
+bool PeerClock::needs_report(TimePoint now) const {
+  const bool is_urgent =
+      reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
+  return now - report_time_ > (is_urgent ? kMinReportInterval : kReportInterval);
+}
+
+}  // namespace roamlink
