@@ -172,6 +172,7 @@ def test_gateway_forwards_no_file_through_a_tunnel_over_lte(lab, fleet, tmp_path
         transfer.wait_for_success()
     else:
         time.sleep(8)
+        assert not (bob.receive_directory / path.name).exists()
         assert transfer.is_running
 
 
