@@ -171,8 +171,8 @@ def test_gateway_forwards_no_file_through_a_tunnel_over_lte(lab, fleet, tmp_path
     if allows_files:
         transfer.wait_for_success()
     else:
-        time.sleep(8)
-        assert not (bob.receive_directory / path.name).exists()
+        time.sleep(5)
+        assert not any(event["acknowledged_bytes"] for event in transfer.get_events("progress"))
         assert transfer.is_running
 
 
