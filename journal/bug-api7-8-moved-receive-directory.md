@@ -9,3 +9,4 @@
 - **Remains:** Mount ids need Linux 6.8. Partial files stay in the moved directory
   (`tests/known_issues/test_files_renamed_receive_directory.py`, expected to fail).
 - **Test:** `PosixStorageTest.DeliversAFileWhoseReceiveDirectoryMovesAfterTheRename` and `FileWhoseReceiveDirectoryMovesBeforeTheRenameStartsAgain`.
+- **In 0.4.0:** Fixed; see [receive-directory.md](receive-directory.md).

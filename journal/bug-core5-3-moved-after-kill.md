@@ -11,3 +11,4 @@
 - **Remains:** A kill between the rename and the next write, a reboot, a new mount or mount namespace, and Linux before 6.8.
   A moved file then leaves the same record and entries as a lost partial file, and a second copy is the safe error
   (`tests/known_issues/test_files_moved_after_kill.py`).
+- **In 0.4.0:** Fixed; see [receive-directory.md](receive-directory.md).

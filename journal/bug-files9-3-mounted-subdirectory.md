@@ -5,3 +5,4 @@
 - **Cause:** The partial file is in the receive directory, and a rename cannot cross mounts.
 - **Fix:** None was tried. It needs a crash-safe copy within the delivery.
 - **Test:** `tests/known_issues/test_files_mounted_subdirectory.py`, expected to fail.
+- **In 0.4.0:** Fixed; see [receive-directory.md](receive-directory.md).

@@ -5,3 +5,4 @@
 - **Cause:** The restart hashed the renamed file again, and took the edit for lost bytes.
 - **Tried:** Counting the file as delivered while the rename's mount id is current caused fix20-1, and was undone.
 - **Test:** The expected failure in `ReceiverStorageTest.FileChangedAfterAKillDuringTheSyncsOfItsRenameIsNoDelivery`.
+- **In 0.4.0:** Fixed; see [receive-directory.md](receive-directory.md).

@@ -7,3 +7,4 @@
   collision, and ENOENT counts as a forbidden name if the directory is created again with the same inode.
 - **Fix:** Open, and not tried: a fix without a race needs operations on directory descriptors, which `FileSystem` lacks.
 - **Test:** `tests/known_issues/test_files_removed_subdirectory.py`, expected to fail.
+- **In 0.4.0:** Fixed; see [receive-directory.md](receive-directory.md).

@@ -5,3 +5,4 @@
 - **Cause:** The receiver accepts new files while others await the mount, and the fix of fix22-1 offered them.
 - **Fix:** That fix is undone. Open, and not tried: with fewer than 32 unfinished files, new ones are still accepted.
 - **Test:** `DeferredFilesTest.KeepLaterFilesQueuedUntilTheMount`; `test_new_file_is_not_hidden_by_a_late_mount` is expected to fail.
+- **In 0.4.0:** Fixed; see [receive-directory.md](receive-directory.md).

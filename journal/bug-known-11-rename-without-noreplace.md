@@ -12,3 +12,4 @@
 - **Test:** `PosixStorageTest.NeverOverwritesANewEntryWithoutRenameFlags`,
   `TwoReceiversNeverTakeOneNameWithoutRenameFlagsAndLinks`.
 - **Cost:** None.
+- **In 0.4.0:** A limit; see [receive-directory.md](receive-directory.md).

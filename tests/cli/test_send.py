@@ -27,7 +27,9 @@ def write_random_file(path, size):
 
 def read_tree(root):
     return {
-        path.relative_to(root): path.is_file() and path.read_bytes() for path in root.rglob("*")
+        path.relative_to(root): path.is_file() and path.read_bytes()
+        for path in root.rglob("*")
+        if path.suffix != ".identity"
     }
 
 

@@ -28,6 +28,11 @@ def list_delivered_files(directory):
     )
 
 
+def list_entries(directory):
+    """Return the names in a receive directory, without the identity file that a mount gives it."""
+    return sorted(path.name for path in directory.iterdir() if path.suffix != ".identity")
+
+
 def wait_for_progress(send, min_bytes=1):
     def has_progress():
         events = send.get_events("progress")

@@ -100,7 +100,7 @@ def test_up_sends_beside_former_receive_directory(alice, bob, tmp_path, expiry_h
     send = alice.start_command("send", "bob", *videos)
     wait_until(lambda: len(send.get_events("transfer_started")) >= len(videos), "the starts")
     alice.run_command("cancel", "--peer", "bob")
-    wait_until(lambda: not any(bob.receive_directory.iterdir()), "the deletions")
+    wait_until(lambda: not any(bob.receive_directory.glob("*.part")), "the deletions")
     up.terminate()
     alice.start_receiver()
     with mount_failing_file_system(bob.receive_directory, 3600):

@@ -9,6 +9,7 @@ import pytest
 from call_checks import add_pair, assert_call_continues, kill_servers
 
 from lab import LTE, WIFI, Nat, wait_until
+from tests.known_issues.files_support import list_entries
 
 SIZE_BYTES = 8_000_000
 TIMEOUT_S = 120
@@ -32,7 +33,7 @@ def wait_for_progress(process, added_bytes=SIZE_BYTES // 5):
 
 def assert_one_copy(process, source, receiver):
     process.wait_for_success(TIMEOUT_S)
-    assert [path.name for path in receiver.receive_directory.iterdir()] == [source.name]
+    assert list_entries(receiver.receive_directory) == [source.name]
     assert filecmp.cmp(source, receiver.receive_directory / source.name, shallow=False)
 
 
@@ -117,7 +118,7 @@ def test_lost_partial_file_is_reported_and_sent_again(fleet, source):
     send = alice.start_transfer(bob, source)
     wait_for_progress(send)
     bob.process.kill()
-    (partial_path,) = bob.receive_directory.iterdir()
+    (partial_path,) = bob.receive_directory.glob("*.part")
     partial_path.write_bytes(partial_path.read_bytes()[:1000])
     bob.start()
 
@@ -173,7 +174,7 @@ def test_directory_of_many_files_arrives_once_despite_a_kill(fleet, tmp_path):
     def read_tree(root):
         return {p.relative_to(root): p.read_bytes() for p in root.rglob("*") if p.is_file()}
 
-    assert [path.name for path in bob.receive_directory.iterdir()] == ["survey"]
+    assert list_entries(bob.receive_directory) == ["survey"]
     assert read_tree(bob.receive_directory / "survey") == read_tree(directory)
 
 

@@ -14,6 +14,7 @@ from lab import wait_until
 from tests.known_issues.files_support import (
     MIB,
     list_delivered_files,
+    list_entries,
     start_up_with_library,
     wait_for_progress,
     write_random_file,
@@ -76,7 +77,7 @@ def test_partial_file_resumes_after_a_late_mount(alice, bob, card, tmp_path):
     assert not any(bob.receive_directory.iterdir())
     with mount_file_system(bob.receive_directory, "--bind", card):
         send.wait_for_success(TIMEOUT_S)
-    assert [path.name for path in card.iterdir() if path.suffix != ".identity"] == ["video"]
+    assert list_entries(card) == ["video"]
     assert send.get_events("receiver_data_lost") == []
 
 
@@ -88,7 +89,7 @@ def test_message_names_the_file_that_gives_up_a_removed_card(alice, bob, card, r
     message = up.wait_for_event("transfer_failed")["message"]
     Path(re.search(r"\((\S+) is missing\)", message)[1]).touch()
     send.wait_for_success(TIMEOUT_S)
-    assert [path.name for path in bob.receive_directory.iterdir()] == ["report"]
+    assert list_entries(bob.receive_directory) == ["report"]
 
 
 @requires_root
@@ -158,7 +159,7 @@ def test_file_that_is_moved_after_a_kill_arrives_once(alice, bob, report, tmp_pa
     (bob.receive_directory / "report").rename(tmp_path / "archived")
     bob.start_receiver()
     send.wait_for_success(TIMEOUT_S)
-    assert list(bob.receive_directory.iterdir()) == []
+    assert list_entries(bob.receive_directory) == []
 
 
 @requires_loop_devices

@@ -58,7 +58,8 @@ def write_source(path, size):
 
 
 def read_tree(root):
-    return {str(p.relative_to(root)): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+    paths = [path for path in root.rglob("*") if path.is_file() and path.suffix != ".identity"]
+    return {str(path.relative_to(root)): path.read_bytes() for path in paths}
 
 
 def get_offsets(process):

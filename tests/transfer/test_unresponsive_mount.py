@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 
 import pytest
 
 from lab import wait_until
+from tests.known_issues.files_support import list_entries
 
 TIMEOUT_S = 60
 
@@ -66,9 +68,9 @@ def test_send_ignores_the_unresponsive_directory_of_a_cancelled_transfer(alice, 
     send.wait_for_event("transfer_started")
     send.kill()
     bob.run_command("cancel", send.get_events("transfer_started")[0]["id"])
-    wait_until(lambda: not any(bob.receive_directory.iterdir()), "the deletion", TIMEOUT_S)
+    wait_until(lambda: not list_entries(bob.receive_directory), "the deletion", TIMEOUT_S)
     up.terminate()
     alice.start_receiver()
-    bob.receive_directory.rmdir()
+    shutil.rmtree(bob.receive_directory)
     with mount_unresponsive_file_system(bob.receive_directory):
         bob.start_command("send", "alice", note).wait_for_success()
