@@ -91,6 +91,10 @@ Both detect twelve, and neither detects three. The list alone detects the 40 ms 
 failure outside the list, so joining it to the original seeds gave the first 100 seeds of `field` that allowance. On all seeds of `field`
 the gate does see this regression, equally by luck: `slow_recovery` 8 against 7. Neither kind of test guards the limit on unanswered media.
 
+That limit needs a directed test. `UnansweredMediaTest` gives an address to another host during voice, group voice and files, on direct and relayed paths
+of three delays, and uses no part of the call core. It detects the 40 ms in 46 of its 63 cases and the 300 ms in 57; in the others, another rule stops
+the media first, or no packet is due in those 40 ms. `ConnectionLeaseTest`, which the check above did not run, detects them in 4 and 6 of its 12 cases.
+
 Every ceiling equals the count of 135b294; those of the first four ranges were counted again with `fuzz --list-failures`, without the gate's runner.
 A missing shard and a crash already failed the gate. These passed it, and now fail:
 
