@@ -10,6 +10,8 @@ namespace {
 
 /// The trickle, 8 kbit/s: a few small packets per second, which show when the queue has drained.
 constexpr double kMinRate = 1000;
+/// The rate while voice lacks capacity, 2 kbit/s. The thinnest links carry one call and no more.
+constexpr double kYieldingRate = 250;
 /// Many paths may start together on a link that voice almost fills, so each starts with this many
 /// bytes per round trip, which is about the rate of one call.
 constexpr double kInitialWindow = 950;
@@ -287,6 +289,7 @@ void FileRateController::handle_move(TimePoint move_time) {
   const bool is_repeated =
       move_time < setting_.headroom_end_time && to_seconds(move_time - move_time_) < kHeadroomTime;
   move_time_ = move_time;
+
   leave_headroom(is_repeated ? 0 : kMoveHeadroomRatio, move_time);
   queue_.reset();
 }
@@ -304,7 +307,7 @@ void FileRateController::restart() {
 }
 
 double FileRateController::get_pacing_rate(TimePoint now) const {
-  if (now < trickle_end_time_) return kMinRate;
+  if (now < trickle_end_time_) return kYieldingRate;
   // A long round trip shows the empty queue so late that the link would idle.
   const double min_factor = std::max(1 - kMaxVoiceRtt / lowest_rtt_, kMinDrainFactor);
   // While a queue exists, the sender drains it without giving up its estimate of the capacity.

@@ -29,9 +29,9 @@ struct FilePath {
   std::size_t max_payload_size = 0;
   /// When traffic last moved onto the local link.
   TimePoint move_time = kDistantPast;
-  /// Whether a queue has just lowered the bitrate of voice on the path or its local link.
+  /// Whether voice lacks capacity on the path or its local link, or has just moved there.
   bool limits_voice = false;
-  /// This device has talked within the last minute, so other phones' calls are likely too.
+  /// This device had voice within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
 };
 

@@ -9,6 +9,7 @@ namespace roamlink {
 namespace {
 
 constexpr double kTrickleRate = 1000;
+constexpr double kYieldingRate = 250;
 
 /// Acknowledges one packet per 10 ms, with the queue delay that the test chooses.
 class FileRateControllerTest : public testing::Test {
@@ -130,7 +131,7 @@ TEST_F(FileRateControllerTest, SendsATrickleWhileVoiceIsLimited) {
   for (int count = 0; count < 30; ++count) {
     controller_.yield_to_voice(now_);
     add_packets(100ms);
-    ASSERT_EQ(get_rate(), kTrickleRate);
+    ASSERT_EQ(get_rate(), kYieldingRate);
   }
   add_packets(1s);
   EXPECT_GE(get_rate(), 500'000);

@@ -66,6 +66,12 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
       return {now_, first_purpose};
     return {plan_exploration(path), is_first_attempt ? first_purpose : CheckPurpose::kExploration};
   }
+  if (may_replace_pool(path)) {
+    // A group's speaker checks for all its listeners at once, so the link's budget paces it.
+    const bool is_paced =
+        demand_.prefers_fan_out && demand_.is_talking && !selector_.is_recovering();
+    return {plan_exploration(path), is_paced ? CheckPurpose::kExploration : CheckPurpose::kUrgent};
+  }
   const CheckPurpose purpose =
       path.unanswered_challenge_count < 2 && selector_.get_active() == nullptr
           ? escalate_purpose(CheckPurpose::kExploration)
@@ -77,6 +83,17 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
 
 bool CheckPolicy::has_failed_link(const Path& path) const {
   return path.has_silent_link() && table_.get_pool_loss_time() == kNever;
+}
+
+bool CheckPolicy::may_replace_pool(const Path& path) const {
+  if (const Path* active = selector_.get_active();
+      active != nullptr && !path.has_same_links(*active))
+    return false;
+  return demand_.has_voice && path.unanswered_challenge_count < 2 && !path.is_congested(now_) &&
+         !path.limits_voice(now_) &&
+         std::ranges::none_of(table_.get_paths(), [this](const Path& other) {
+           return !other.is_relayed() && other.is_healthy(now_);
+         });
 }
 
 TimePoint CheckPolicy::defer_exploration(const Path& path, TimePoint time) const {

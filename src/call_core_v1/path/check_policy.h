@@ -49,6 +49,8 @@ class CheckPolicy {
   [[nodiscard]] TimePoint plan_exploration(const Path& path) const;
   /// Returns whether a link of `path` is silent, and an outage of the pool does not explain that.
   [[nodiscard]] bool has_failed_link(const Path& path) const;
+  /// Returns whether voice depends on the pool alone, and the direct `path` would keep its links.
+  [[nodiscard]] bool may_replace_pool(const Path& path) const;
   /// Postpones an optional check of `path` until its bottlenecks have room for it.
   [[nodiscard]] TimePoint defer_exploration(const Path& path, TimePoint time) const;
   /// Returns kUrgent if voice lacks a working path or a standby, otherwise `purpose`.

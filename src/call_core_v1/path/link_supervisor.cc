@@ -34,6 +34,11 @@ bool has_addition(const List& before, const List& after) {
       after, [&](const auto& item) { return std::ranges::find(before, item) == before.end(); });
 }
 
+bool lacks_capacity(const SupervisedLink& link, TimePoint now) {
+  return link.budget.is_congested(now) || link.overload.is_overloaded(now) ||
+         is_gateway_link(link.get_id());
+}
+
 /// Most wired interfaces on which no server has answered are bridges without a route.
 bool is_unrouted_bridge(const SupervisedLink& link, const LinkReachability& reachability) {
   return link.config.kind == LinkKind::kWired && !reachability.server_rtt;
@@ -103,21 +108,23 @@ void LinkSupervisor::set_connection_count(std::size_t connection_count, TimePoin
   for (SupervisedLink* link : links_) link->control.set_connection_count(connection_count, now);
 }
 
+void LinkSupervisor::poll_link(SupervisedLink& link, TimePoint now) {
+  if (lacks_capacity(link, now) ||
+      now - std::max(link.probe_time, link.poll_time) < kAnsweredProbeInterval)
+    return;
+  link.poll_time = now;
+  directory_.poll_relay(link.get_id(), now);
+}
+
 void LinkSupervisor::probe_link(SupervisedLink& link, TimePoint now) {
-  const bool lacks_capacity = link.budget.is_congested(now) || link.overload.is_overloaded(now) ||
-                              is_gateway_link(link.get_id());
-  const bool is_rare = lacks_capacity || now - link.receive_time < kRecentReceptionAge;
+  const bool is_rare = lacks_capacity(link, now) || now - link.receive_time < kRecentReceptionAge;
   const Duration interval =
       link.receive_time > link.probe_time ? kAnsweredProbeInterval : kMinProbeInterval;
   if (now - link.probe_time < (is_rare ? kHeardProbeInterval : interval)) {
     if (!is_rare && link.receive_time > link.probe_time)
       link.deferred_probe_time = link.probe_time + interval;
     // Packets from the LAN, or from a peer that knows the new address, also arrive after a rebind.
-    if (is_rare && !lacks_capacity &&
-        now - std::max(link.probe_time, link.poll_time) >= kAnsweredProbeInterval) {
-      link.poll_time = now;
-      directory_.poll_relay(link.get_id(), now);
-    }
+    if (is_rare) poll_link(link, now);
     return;
   }
   link.probe_time = now;

@@ -29,7 +29,7 @@ struct SupervisedLink : LocalLink {
   /// The first version with the link's current addresses, bindings and delay.
   std::uint32_t address_version = 0;
   TimePoint return_time = kDistantPast;  ///< When the link was last heard after being silent.
-  TimePoint voice_time = kDistantPast;   ///< When the link last sent a frame.
+  TimePoint voice_time = kDistantPast;   ///< When it last had a frame to send or received one.
   /// When the link counts as silent unless something arrives; `kNever` if no probe is pending.
   TimePoint probe_timeout = kNever;
   TimePoint probe_time = kDistantPast;
@@ -112,6 +112,8 @@ class LinkSupervisor {
   }
   /// Proves the bindings of `link`, and marks it silent if nothing at all arrives on it in reply.
   void probe_link(SupervisedLink& link, TimePoint now);
+  /// Polls one relay on `link`, whose NAT may have changed its mappings, unless it has a queue.
+  void poll_link(SupervisedLink& link, TimePoint now);
   /// Polls a relay on the links that could take over from one that has failed, because their
   /// NATs may have changed their mappings unnoticed.
   void probe_spare_links(TimePoint now);

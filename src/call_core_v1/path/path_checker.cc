@@ -221,6 +221,8 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
       std::exchange(probed_recovery_time_, recovery_time) != recovery_time) {
     if (!demand.needs_path) probe_links(demand.has_voice, now);
     if (demand.is_talking) context_.links.probe_spare_links(now);
+    if (const Path* active = selector_.get_active(); demand.is_talking && active != nullptr)
+      context_.links.poll_link(*active->local, now);
     early_request_time_ = now + generate_jitter(context_.random, kMaxEarlyRequestDelay);
   }
   if (recovery_time == kNever || demand.has_media() || demand.needs_path)
@@ -338,12 +340,16 @@ void PathChecker::request_challenge(const SupervisedLink& link, TimePoint now) {
 
 Path* PathChecker::select_search_path(const SupervisedLink& link, bool is_relayed,
                                       TimePoint now) const {
+  // If nothing has arrived since the failure, every relay may be down.
+  const bool may_lack_pool = is_voice_search_ && search_round_count_ > 0 &&
+                             link.receive_time < selector_.get_recovery_time();
   Path* selected = nullptr;
   Duration lowest_rank = Duration::max();
   for (Path& path : table_.get_paths()) {
     const Duration idle_time = now - path.challenge_time;
-    const bool may_succeed = is_relayed || path.was_answered() || !link.reaches_pool() ||
-                             link.is_silent() || path.priority == PairPriority::kHigh;
+    const bool may_succeed = is_relayed || may_lack_pool || path.was_answered() ||
+                             !link.reaches_pool() || link.is_silent() ||
+                             path.priority == PairPriority::kHigh;
     if (path.local != &link || path.is_relayed() != is_relayed || !may_succeed ||
         idle_time < kMinChallengeSpacing) {
       continue;

@@ -9,6 +9,11 @@ namespace {
 
 // The failure of a local link is known this soon after traffic has left it.
 constexpr Duration kMaxMoveDuration = 1s;
+// A phone that has lost its network usually attaches to another within this time.
+constexpr Duration kMaxReattachDuration = 4s;
+// By then, a proof from before an address changed owner no longer counts as recent, even if it and
+// the first unanswered frame waited in queues.
+constexpr Duration kMinResumeDelay = 500ms;
 
 }  // namespace
 
@@ -134,6 +139,10 @@ void PathManager::probe_link(LinkId id, TimePoint now) {
   if (SupervisedLink* link = context_.links.find_link(id)) context_.links.probe_link(*link, now);
 }
 
+void PathManager::poll_link(LinkId id, TimePoint now) {
+  if (SupervisedLink* link = context_.links.find_link(id)) context_.links.poll_link(*link, now);
+}
+
 void PathManager::request_check(Path& path, TimePoint now) {
   if (now - path.challenge_time < path.estimate.get_reply_timeout()) return;
   path.is_check_requested = true;
@@ -159,10 +168,23 @@ bool PathManager::update_selection(const PathDemand& demand, TimePoint now) {
   if (context_.defects.skips_leases) {
     for (Path& path : table_.get_paths()) path.get_lease().grant(now, kNever, {});
   }
+  if (demand.is_talking && selector_.has_failed()) resume_routes(now);
   if (!selector_.update_selection(demand, now)) return false;
   checker_.invalidate_plan();
   if (context_.tuning.starts_low) restart_budgets(now);
   return true;
+}
+
+void PathManager::resume_routes(TimePoint now) {
+  const Duration failure_duration = now - selector_.get_recovery_time();
+  if (failure_duration <= kMinResumeDelay || failure_duration >= kMaxReattachDuration) return;
+  for (Path& path : table_.get_paths()) {
+    if (!path.is_relayed() || path.has_lease(now) || path.remote->is_link_silent ||
+        path.is_congested(now) || path.limits_voice(now) || path.estimate.get_rtt() > kMaxVoiceRtt)
+      continue;
+    path.remote->relay_lease.grant_route(/*needs_recent_proof=*/true, now);
+    selector_.invalidate_selection();
+  }
 }
 
 void PathManager::restart_budgets(TimePoint now) {

@@ -86,6 +86,7 @@ class PathManager {
   void probe_spare_links(TimePoint now) { context_.links.probe_spare_links(now); }
   /// Proves the bindings of the local link `id`.
   void probe_link(LinkId id, TimePoint now);
+  void poll_link(LinkId id, TimePoint now);
   /// Challenges `path` soon, unless that was done within the last RTT.
   void request_check(Path& path, TimePoint now);
 
@@ -100,6 +101,9 @@ class PathManager {
   [[nodiscard]] std::vector<PathStatus> get_path_statuses(TimePoint now) const;
 
  private:
+  /// Lifts the suspension of every relay lease that has a fast path with room. The relays then
+  /// hold the frames until the peer has proven an address, which saves the sender's own round trip.
+  void resume_routes(TimePoint now);
   /// Restarts the budgets of the active path, to which a failure has moved the traffic.
   void restart_budgets(TimePoint now);
 

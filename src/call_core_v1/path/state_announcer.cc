@@ -9,7 +9,7 @@ namespace {
 
 // A new link's reflexive addresses follow within one RTT, and share an announcement.
 constexpr Duration kAdditionDelay = 150ms;
-// After a move they serve only the direct paths, whose exploration waits longer than this.
+// After a move they serve only the direct paths, whose exploration waits longer without voice.
 constexpr Duration kAdditionDelayAfterMove = 2s;
 // A lost announcement delays a peer that waits to talk by this much. The next takes another relay.
 constexpr Duration kHedgeDelay = 100ms;
@@ -172,7 +172,8 @@ void StateAnnouncer::advance(const PathSelector& selector, const PathDemand& dem
   if (has_deferred_addition_ && (demand.has_media() || needs_direct_paths)) {
     has_deferred_addition_ = false;
     const TimePoint move_time = selector.is_recovering() ? now : selector.get_move_time();
-    const TimePoint settled_time = needs_direct_paths ? now : move_time + kAdditionDelayAfterMove;
+    const TimePoint settled_time =
+        needs_direct_paths || demand.has_voice ? now : move_time + kAdditionDelayAfterMove;
     announce_time_ = std::min(announce_time_, std::max(now + kAdditionDelay, settled_time));
   }
   if (is_paced_ && demand.has_media() && announce_time_ != kNever) announce_time_ = now;

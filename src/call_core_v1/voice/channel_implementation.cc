@@ -80,6 +80,7 @@ void Channel::Implementation::record_voice_activity(TimePoint now) {
 bool Channel::Implementation::admit_frame(CallState& call, CallRate::Context context,
                                           TimePoint now) {
   if (const Path* active = paths_.get_selector().get_active()) {
+    active->local->voice_time = now;
     call.rate.set_links(active->local->generation, active->remote->link);
     context.congestion_delay = active->get_congestion_delay(now);
   }
@@ -184,7 +185,10 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
     reply.acknowledgement = {paths_.get_table().get_remote_set().version,
                              calls_.get_peer_version()};
   }
-  if (!payload->frames.empty()) record_voice_activity(now);
+  if (!payload->frames.empty()) {
+    record_voice_activity(now);
+    link.voice_time = now;
+  }
   const Arrival arrival =
       paths_.record_arrival(link, packet.source, packet.relay, payload->sender_link);
   arrivals_.record_packet(packet.content.packet_number, !payload->frames.empty(), arrival,

@@ -9,8 +9,8 @@
 namespace roamlink {
 namespace {
 
-/// A call that has sent no frame for this long is silent.
-constexpr Duration kMaxFrameInterval = 200ms;
+/// Files keep yielding for this long after a frame, so that a reply does not meet their queue.
+constexpr Duration kMaxTalkPause = 1s;
 
 // Longer than most pauses between the talkspurts of a device that is in use.
 constexpr Duration kCallMemory = 60s;
@@ -25,12 +25,19 @@ bool is_metered(const Path& path) {
   return path.local->config.is_metered || path.remote->is_metered;
 }
 
-/// Returns whether a queue on `path` is lowering the bitrate that calls may use.
-bool limits_voice(const Path& path, TimePoint now) {
-  const auto is_limiting = [&](const LinkBudget& budget) {
-    return budget.limits_voice(now) && budget.is_congested(now);
-  };
-  return is_limiting(path.budget) || (!path.estimate.is_local() && is_limiting(path.local->budget));
+/// Returns whether a queue keeps voice on `path` below its maximum bitrate, or delays its answers.
+bool is_full(const Path& path, const PacketSender& sender, TimePoint now) {
+  return path.limits_voice(now) || sender.is_overloaded(*path.local, now);
+}
+
+/// Returns whether files must leave `path` to voice. `serves_calls` is that of FilePath.
+bool must_yield(const Path& path, const PacketSender& sender, bool serves_calls, TimePoint now) {
+  const bool has_voice = now - path.local->voice_time < kMaxTalkPause;
+  if (path.estimate.is_local())
+    return has_voice && path.limits_voice(now) && path.is_congested(now);
+  // After a move, the calls of other phones arrive before a queue can show them.
+  if (serves_calls && now < path.local->budget.get_settled_time()) return true;
+  return has_voice && is_full(path, sender, now);
 }
 
 }  // namespace
@@ -62,18 +69,25 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
     const std::size_t overhead_size = get_packet_overhead(*path, PacketSpace::kFirstFile);
     // An IPv4 packet that holds a datagram of `kMaxDatagramSize` bytes has 1,500.
     const std::size_t packet_size = std::min<std::size_t>(path->local->config.mtu, 1500);
-    const bool has_voice = now - path->local->voice_time < kMaxFrameInterval;
-    file_paths_.push_back({.id = path->id,
-                           .local_link = path->local->get_id(),
-                           .remote_link = path->remote->link,
-                           .is_relayed = path->is_relayed(),
-                           .is_metered = is_metered(*path),
-                           .rtt = path->estimate.get_rtt(),
-                           .overhead_size = overhead_size,
-                           .max_payload_size = packet_size - overhead_size,
-                           .move_time = path->local->budget.get_restart_time(),
-                           .limits_voice = has_voice && limits_voice(*path, now),
-                           .serves_calls = serves_calls});
+    file_paths_.push_back(
+        {.id = path->id,
+         .local_link = path->local->get_id(),
+         .remote_link = path->remote->link,
+         .is_relayed = path->is_relayed(),
+         .is_metered = is_metered(*path),
+         .rtt = path->estimate.get_rtt(),
+         .overhead_size = overhead_size,
+         .max_payload_size = packet_size - overhead_size,
+         .move_time = path->local->budget.get_restart_time(),
+         .limits_voice = must_yield(*path, paths_.get_sender(), serves_calls, now),
+         .serves_calls = serves_calls});
+  }
+  // Each path has a minimum rate, and all of them may cross the link that is full.
+  if (serves_calls && file_paths_.size() > 1 && std::ranges::any_of(paths, [&](const Path* path) {
+        return is_full(*path, paths_.get_sender(), now);
+      })) {
+    // Transfers may be barred from metered paths.
+    file_paths_ = {*std::ranges::min_element(file_paths_, {}, &FilePath::is_metered)};
   }
   return file_paths_;
 }

@@ -17,6 +17,8 @@ constexpr Duration kReleaseLead = 20ms;
 // When each report is sent, after the next frame is overdue. The second follows a loss burst, and
 // the third concludes that the paths have failed.
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
+// For this long after frames have resumed by themselves, jitter or loss explains a first report.
+constexpr Duration kRetractionMemory = 3s;
 // The second report covers the active path and every pair of two links at each end.
 constexpr std::size_t kMaxReportCopyCount = 5;
 // Requested feedback leaves this long before the sender stops allowing for its wait.
@@ -91,6 +93,7 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
   }
   // The sender took the report for a failure, and must learn soon that frames arrive again.
   const bool retracts_report = has_newest_frame && report_count_ > 0;
+  if (retracts_report) retraction_time_ = now;
   if (has_newest_frame) {
     frame_arrival_ = arrival;
     frame_send_time_ = send_time;
@@ -157,6 +160,8 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   }
   paths_.probe_spare_links(now);
   // This device's own link may have failed, or its NAT may have changed its mappings.
+  if (report_count_ == 1 && now - retraction_time_ > kRetractionMemory)
+    paths_.poll_link(frame_arrival_.link, now);
   if (report_count_ == 2) {
     paths_.probe_link(frame_arrival_.link, now);
     if (!selector.get_standbys().empty())

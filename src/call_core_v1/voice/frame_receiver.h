@@ -49,6 +49,7 @@ class FrameReceiver {
   Arrival frame_arrival_;       ///< Of the newest frame.
   PeerTime frame_send_time_{};  ///< Of the newest frame's packet.
   TimePoint feedback_time_ = kNever;
+  TimePoint retraction_time_ = kDistantPast;  ///< When a frame last followed a report.
   TimePoint interruption_time_ = kDistantPast;
   std::uint32_t report_count_ = 0;  ///< The overdue reports since the newest frame.
 };
