@@ -34,7 +34,7 @@ Each rule had a switch, on top of the new clock. Rules were screened on seeds th
 | The relay renews a recent proof before it expires | general 199 | With the next row: 61, 0.965 | Yes |
 | One binding is polled at the first sign of a failure | general 120 to 106 after other rules; mean `reattach_ms` of the carrier case 138.5 to 129.8 at the receiver, 129.6 to 124.1 at the sender | | Unless reports were just retracted |
 | Voice checks a direct path at once | general 165; 154 with a direct standby and prompt announcements | 88, 0.962 | Only between the active links |
-| The search tries untested direct paths | general 174 | 59, 0.965 | Only on an unheard link |
+| The search tries untested direct paths | general 174 | 59, 0.965 | No: even on unheard links only, six listeners on thin uplinks miss 0.99 in 31 of 60 seeds, against 20 |
 | Files yield to withheld and received frames too, at 2 kbit/s | field 479; `slow_recovery` 22 to 12 | With the next row: 68, 0.968 | Yes |
 | Files use one path beside a full link | `slow_recovery` 17 to 9 after other rules | | Yes |
 | Files yield for 4 s after a move | No change | 0.963 to 0.968 after other rules | On devices with recent voice |
@@ -61,7 +61,7 @@ With the new clock, before and after all kept rules but the exception for retrac
 | 4040000 to 4041499 | 47, 42 | 26, 23 | 18, 8 | 13, 15 | 0, 0 | 0, 0 |
 | `carrier_rebinds_crew`, 301 to 400 | 43, 23 | 28, 20 | 39, 15 | 7, 3 | 0, 0 | 0, 0 |
 
-The two builds had different drafts of the clock. The peak with those rules is 59 and 0.972.
+The two builds had different drafts of the clock, and the second still searched untested paths on unheard links. The peak with those rules is 59 and 0.972.
 
 The cost: on a device with voice in the last minute, a file almost stops for 4 s after the loss of a link.
 

@@ -175,7 +175,9 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   const bool is_forwarded =
       is_deliverable(binding, request.packet, request.needs_recent_proof, now);
   // Also after a handshake, so that an idle device is ready for the media that follows.
-  const bool needs_proof = !is_forwarded || now - binding.proof_time >= kMediaLeaseDuration;
+  // A recent proof expires before the sender can learn that the route works, so it is renewed.
+  const bool needs_proof = !is_forwarded || request.needs_recent_proof ||
+                           now - binding.proof_time >= kMediaLeaseDuration;
   if (needs_proof && !binding.has_moved &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;

@@ -420,11 +420,13 @@ TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   bind_member(bob_);
   needs_recent_proof_ = true;
   now_ += 149ms;
-  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
-  now_ += 1ms;
+  // The next proof is requested while the last one still admits media.
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
-  ASSERT_THAT(sent, SizeIs(1));
+  ASSERT_THAT(sent, SizeIs(2));
   EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
+  EXPECT_EQ(sent[1].payload, media_);
+  now_ += 1ms;
+  EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), SizeIs(0));
   bob_.request.cookie = decode_as<ProofRequest>(sent[0]).cookie;
   now_ += 60ms;
   EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
@@ -470,7 +472,7 @@ TEST_F(RelayServerTest, FirstProofWithAnOldCookieIsNotRecent) {
   exchange_datagram(bob_.address, create_bind_request(bob_));
   EXPECT_EQ(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
   now_ += 10ms;
-  EXPECT_NE(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+  EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), SizeIs(0));
 }
 
 TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {

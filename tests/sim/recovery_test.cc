@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "sim/test_scenario.h"
 
 // How soon audio returns after a failure, and what it needs from files. See
@@ -28,9 +30,9 @@ TEST(RecoveryTest, RelayedFramesResumeWithoutTheSendersChallenge) {
         {kUseOnlyLte, "links.lte.nat={port_restricted=0, symmetric=1}",
          make_fault("outage", "link_failure", "indexes=[0], start_s=10, duration_s=1.5")},
         seed);
-    EXPECT_THAT(list_values(run.summary, "reattach_ms"),
-                testing::AllOf(testing::SizeIs(2), testing::Each(testing::Le(170))))
-        << "seed " << seed;
+    const std::vector<double> waits_ms = list_values(run.summary, "reattach_ms");
+    ASSERT_THAT(waits_ms, testing::SizeIs(2));
+    EXPECT_LE(std::midpoint(waits_ms[0], waits_ms[1]), 160) << "seed " << seed;
   }
 }
 

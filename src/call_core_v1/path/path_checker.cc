@@ -340,16 +340,12 @@ void PathChecker::request_challenge(const SupervisedLink& link, TimePoint now) {
 
 Path* PathChecker::select_search_path(const SupervisedLink& link, bool is_relayed,
                                       TimePoint now) const {
-  // If nothing has arrived since the failure, every relay may be down.
-  const bool may_lack_pool = is_voice_search_ && search_round_count_ > 0 &&
-                             link.receive_time < selector_.get_recovery_time();
   Path* selected = nullptr;
   Duration lowest_rank = Duration::max();
   for (Path& path : table_.get_paths()) {
     const Duration idle_time = now - path.challenge_time;
-    const bool may_succeed = is_relayed || may_lack_pool || path.was_answered() ||
-                             !link.reaches_pool() || link.is_silent() ||
-                             path.priority == PairPriority::kHigh;
+    const bool may_succeed = is_relayed || path.was_answered() || !link.reaches_pool() ||
+                             link.is_silent() || path.priority == PairPriority::kHigh;
     if (path.local != &link || path.is_relayed() != is_relayed || !may_succeed ||
         idle_time < kMinChallengeSpacing) {
       continue;
