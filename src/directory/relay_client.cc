@@ -138,16 +138,17 @@ PoolMapStatus RelayClient::get_pool_map_status() const {
 
 void RelayClient::request_pool_map_confirmation(TimePoint now) {
   confirmation_request_end_ = now + kConfirmationRequestLifetime;
-  if (get_pool_map_status().is_outdated) return;
-  for (const auto& link : links_) {
-    if (link) link->refresh_bindings(now);
-  }
+  if (!get_pool_map_status().is_outdated) refresh_all_bindings(now);
 }
 
 void RelayClient::handle_clock_discontinuity(TimePoint now) {
   discontinuity_time_ = now;
+  context_.get_clock().handle_discontinuity(now);
+}
+
+void RelayClient::refresh_all_bindings(TimePoint now) {
   for (const auto& bindings : links_) {
-    if (bindings) bindings->handle_clock_discontinuity(now);
+    if (bindings) bindings->refresh_bindings(now);
   }
 }
 

@@ -475,6 +475,17 @@ TEST_F(RelayServerTest, FirstProofWithAnOldCookieIsNotRecent) {
   EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), SizeIs(0));
 }
 
+TEST_F(RelayServerTest, RequestedProofIsRecentOnASlowLink) {
+  bind_member(bob_);
+  needs_recent_proof_ = true;
+  now_ += 1s;
+  const auto sent = forward_packet(bob_.get_binding_id(), media_);
+  bob_.request.cookie = decode_as<ProofRequest>(sent.at(0)).cookie;
+  now_ += 600ms;
+  send_bind_request(bob_);
+  EXPECT_EQ(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+}
+
 TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {
   bind_member(bob_);
   std::uint32_t next_id = 1;

@@ -39,6 +39,7 @@ void ChallengeTracker::attach_challenge(Path& path, RealtimePayload& payload, Ti
   });
   if (pending_.size() == kMaxPendingCount) pending_.erase(pending_.begin());
   payload.challenge = generate_random<ChallengeToken>(random_);
+  payload.requests_clock_report = clock_.needs_report(now);
   pending_.push_back({*payload.challenge, path.id, now});
   path.is_check_requested = false;
   path.challenge_time = path.remote->challenge_time = now;

@@ -60,6 +60,24 @@ void Channel::Implementation::handle_clock_discontinuity(TimePoint now) {
   restart_clock_review(now);
 }
 
+PeerTime Channel::Implementation::record_timing(const RealtimePayload& payload,
+                                                const IncomingPacket& packet,
+                                                TimePoint arrival_time) {
+  PeerClock& clock = paths_.get_clock();
+  const PeerTime send_time = clock.record_inbound(payload.timestamp, arrival_time,
+                                                  make_route_key(packet, payload.sender_link));
+  if (!payload.clock_report.empty()) clock.record_report(payload.clock_report);
+  if (payload.requests_clock_report) paths_.get_sender().request_clock_report();
+  LinkAsymmetry& remote = peer_asymmetries_.at(to_underlying(payload.sender_link));
+  if (!payload.responses.empty()) remote = payload.link_asymmetry;
+  if (!payload.responses.empty() || payload.feedback) {
+    const LinkAsymmetry& local = context_.directory.get_reachability(packet.link).asymmetry;
+    paths_.set_link_excess({Duration(remote.max_uplink_excess) + local.max_downlink_excess,
+                            Duration(local.max_uplink_excess) + remote.max_downlink_excess});
+  }
+  return send_time;
+}
+
 void Channel::Implementation::restart_clock_review(TimePoint time) {
   clock_review_count_ = 0;
   clock_review_time_ = time;
@@ -165,12 +183,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   }
   // Its timestamp precedes a discontinuity, so the packet counts as lost.
   if (packet.content.packet_number + 1 < peer_clock_epoch_) return PacketResult::kAccepted;
-  const PeerTime send_time = paths_.get_clock().record_inbound(
-      payload->timestamp, arrival_time, make_route_key(packet, payload->sender_link));
-  if (!payload->responses.empty()) {
-    paths_.get_clock().set_link_excess(context_.links.get_receiver_excess(link, arrival_time),
-                                       payload->link_excess);
-  }
+  const PeerTime send_time = record_timing(*payload, packet, arrival_time);
   RealtimePayload reply;
   if (candidates) paths_.set_peer_candidates(std::move(*candidates), now);
   if (call_list) {
@@ -241,7 +254,7 @@ void Channel::Implementation::review_clock_margin(TimePoint now) {
       ++clock_review_count_ < kClockReviewCount ? now + kClockReviewInterval : kNever;
   Path* active = paths_.get_selector().get_active();
   if (active == nullptr) return;
-  const ClockOffset& clock = paths_.get_clock();
+  const PeerClock& clock = paths_.get_clock();
   if (!clock.is_bounded() && !calls_.is_empty()) paths_.request_check(*active, now);
   if (now < active->get_spare_time()) return;
   const Duration excess_margin = clock.get_deadline_margin() - clock.get_peer_margin();
