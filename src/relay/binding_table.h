@@ -24,6 +24,10 @@ struct Binding {
   TimePoint proof_time = kDistantPast;
   /// When the relay issued the cookie of the last proof. Orders the proofs of different processes.
   TimePoint cookie_time = kDistantPast;
+  /// Until when media that needs a recent proof is forwarded.
+  TimePoint recent_proof_end_time = kDistantPast;
+  /// When the first request for a recent proof since the last proof was sent.
+  TimePoint first_request_time = kNever;
   TimePoint proof_request_time = kDistantPast;
   DeviceId device{};
   std::uint32_t serial = 0;

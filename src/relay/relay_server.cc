@@ -12,8 +12,6 @@ namespace {
 
 // Longer than a usual round trip, so that one proof answers a burst of packets.
 constexpr Duration kProofRequestInterval = 100ms;
-// The device received the cookie at its address, so a new owner gets media for at most this long.
-constexpr Duration kRecentCookieAge = 300ms;
 constexpr Duration kSweepInterval = 5s;
 // With one proof in 25 s or less, each binding is reported within its lifetime.
 constexpr Duration kReportPeriod = BindingTable::kLifetime / 2;
@@ -28,9 +26,7 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
   if (!header || !header->has_media) return true;
   if (!binding.covers_route(header->connection_id)) return false;
   if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
-  // A proof with an older cookie shows that the device sends from the address, but not that it
-  // still receives there.
-  return now - binding.proof_time < kRecentProofAge && now - binding.cookie_time < kRecentCookieAge;
+  return now < binding.recent_proof_end_time;
 }
 
 bool withdraws_certificate(const BindRequest& request) {
@@ -175,10 +171,14 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
   const bool is_forwarded =
       is_deliverable(binding, request.packet, request.needs_recent_proof, now);
   // Also after a handshake, so that an idle device is ready for the media that follows.
-  const bool needs_proof = !is_forwarded || now - binding.proof_time >= kMediaLeaseDuration;
+  // A recent proof expires before the sender can learn that the route works, so it is renewed.
+  const bool needs_proof = !is_forwarded || request.needs_recent_proof ||
+                           now - binding.proof_time >= kMediaLeaseDuration;
   if (needs_proof && !binding.has_moved &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;
+    if (request.needs_recent_proof)
+      binding.first_request_time = std::min(binding.first_request_time, now);
     send_proof_request(binding.get_address(), now, request.needs_recent_proof);
   }
   if (is_forwarded) {

@@ -32,6 +32,10 @@ PathSnapshot FramePlanner::take_snapshot(const Path& path, const Path& primary, 
 
 Duration FramePlanner::predict_delay(const Path& path, TimePoint now) const {
   const Duration delay = path.estimate.get_optimistic_delay(now);
+  // A single sample cannot tell a queue from a radio stall, which has ended by now.
+  if (path.estimate.is_current(now) && !path.estimate.has_sample_series() &&
+      !sender_.is_overloaded(*path.local, now))
+    return std::min(delay, path.estimate.get_base_delay());
   if (path.estimate.is_current(now) || path.estimate.is_local()) return delay;
   // An overload makes a connection change paths, and each new one has the queue of its links.
   const Path* active = selector_.get_active();
