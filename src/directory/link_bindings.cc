@@ -435,8 +435,8 @@ void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, b
     if (has_returned && !pool_.find_relay(other.binding.server)->has_failed) {
       other.state.reset_failure_count();
     }
-    if ((is_affected || has_returned) &&
-        now - other.state.get_last_request().send_time > rtt + kMinRequestSpacing) {
+    // A request that left before the answered one was lost with the link or the old mapping.
+    if ((is_affected || has_returned) && now - other.state.get_last_request().send_time > rtt) {
       start_request(other, now);
     }
   }

@@ -8,6 +8,9 @@
 namespace roamlink {
 namespace {
 
+// The device received the cookie at its address, so a new owner gets media for at most this long.
+constexpr Duration kRecentCookieAge = 300ms;
+
 bool has_address(const Binding& binding, const UdpFlow& flow) {
   return binding.flow.remote == flow.remote && binding.flow.channel == flow.channel;
 }
@@ -102,10 +105,19 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   }
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
+  // An older cookie shows that the device sends from the address, but not that it still receives.
+  const bool is_requested = !is_renewal || (*proof.cookie_time > binding.cookie_time &&
+                                            *proof.cookie_time + 1ms >= binding.first_request_time);
+  const TimePoint recent_proof_end_time = std::min(
+      proof.arrival_time + kRecentProofAge,
+      is_requested
+          ? kNever
+          : std::max(binding.recent_proof_end_time, *proof.cookie_time + kRecentCookieAge));
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
              .proof_time = proof.arrival_time,
              .cookie_time = *proof.cookie_time,
+             .recent_proof_end_time = recent_proof_end_time,
              .device = request.device,
              .serial = request.serial,
              .route_revision = *revision,
