@@ -244,7 +244,8 @@ std::optional<std::uint64_t> PacketSender::send_on_path(Path& path, Packet& pack
         {.traffic_class = packet.get_traffic_class(),
          .destination = make_binding_id(peer_, path.remote->link),
          .packet = sealed,
-         .needs_recent_proof = packet.has_media() && path.needs_recent_proof(now)});
+         .needs_recent_proof = packet.has_media() ? path.needs_recent_proof(now)
+                                                  : std::exchange(path.requests_proof, false)});
   } else {
     context_.sink.send_datagram({path.local->get_id(), path.remote->address},
                                 packet.get_traffic_class(), sealed);

@@ -58,6 +58,8 @@ struct Path {
   /// A check is due as soon as the budget allows.
   bool is_check_requested = false;
   bool was_local_link_silent = false;
+  /// The next packet without media makes the relay renew its proof of the address.
+  bool requests_proof = false;
   SupervisedLink* local = nullptr;
   RemoteCandidate* remote = nullptr;
 

@@ -220,9 +220,7 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
   if (recovery_time != kNever &&
       std::exchange(probed_recovery_time_, recovery_time) != recovery_time) {
     if (!demand.needs_path) probe_links(demand.has_voice, now);
-    if (demand.is_talking) context_.links.probe_spare_links(now);
-    if (const Path* active = selector_.get_active(); demand.is_talking && active != nullptr)
-      context_.links.poll_link(*active->local, now);
+    if (demand.is_talking) prepare_failover(demand, now);
     early_request_time_ = now + generate_jitter(context_.random, kMaxEarlyRequestDelay);
   }
   if (recovery_time == kNever || demand.has_media() || demand.needs_path)
@@ -250,6 +248,22 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
         generate_jitter(context_.random, kBackgroundSearchInterval / 2);
   }
   ++search_round_count_;
+}
+
+void PathChecker::prepare_failover(const PathDemand& demand, TimePoint now) {
+  context_.links.probe_spare_links(now);
+  if (const Path* active = selector_.get_active()) context_.links.poll_link(*active->local, now);
+  // Only a group gains from this, because its search starts a round trip later.
+  if (!demand.prefers_fan_out) return;
+  for (Path* path : selector_.get_standbys()) {
+    // If the link becomes overdue before a copy can be answered, the relay would hold frames for
+    // a proof that it has not requested yet.
+    const bool will_need_proof = path->is_relayed() && !path->needs_recent_proof(now) &&
+                                 path->needs_recent_proof(now + path->estimate.get_rtt());
+    if (!will_need_proof || path->is_congested(now) || path->limits_voice(now)) continue;
+    path->requests_proof = true;
+    send_challenge(*path, /*is_urgent=*/false, now);
+  }
 }
 
 void PathChecker::probe_links(bool has_voice, TimePoint now) {

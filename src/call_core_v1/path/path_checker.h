@@ -41,6 +41,8 @@ class PathChecker {
   [[nodiscard]] TimePoint get_search_start_time(const PathDemand& demand) const;
   /// Returns from when the search of a silent connection no longer waits for links to settle.
   [[nodiscard]] TimePoint get_overdue_time() const;
+  /// Renews the bindings and proofs on which the standbys depend, when a talking connection fails.
+  void prepare_failover(const PathDemand& demand, TimePoint now);
   void probe_links(bool has_voice, TimePoint now);
   /// Sends one addressed request ahead of the background search, when `early_request_time_` is due.
   void send_early_request(TimePoint now);

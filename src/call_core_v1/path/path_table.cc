@@ -32,10 +32,12 @@ bool is_listed(const RemoteCandidate& candidate, const LinkCandidates& link) {
          contains_item(link.reflexive_addresses, candidate.address);
 }
 
-/// Returns whether a link has another address than before, or has returned.
+/// Returns whether a link has another address than before, or has returned or reached the pool.
 bool has_moved(const LinkCandidates& before, const LinkCandidates& after) {
-  return !after.is_silent && (before.is_silent || before.host_addresses != after.host_addresses ||
-                              has_new_mapping(before, after));
+  return !after.is_silent &&
+         (before.is_silent || before.host_addresses != after.host_addresses ||
+          has_new_mapping(before, after) ||
+          (before.reflexive_addresses.empty() && !after.reflexive_addresses.empty()));
 }
 
 /// Returns whether `path` is direct and leads to a public IPv4 address.

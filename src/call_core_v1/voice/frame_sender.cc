@@ -46,8 +46,9 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
   reported_margin_ = payload.feedback->deadline_margin;
   const Path* active = paths_.get_selector().get_active();
   if (payload.feedback->lacks_pair_slack) slack_report_time_ = now;
-  // Pairs shorten a queue, so they continue although it uses up their slack.
-  if (payload.feedback->lacks_pair_slack && active != nullptr && !is_queued(*active, now))
+  // Pairs shorten a queue, so they continue although it uses up their slack. An overload alone does
+  // not count, because its queue may be in the other direction.
+  if (payload.feedback->lacks_pair_slack && active != nullptr && !active->estimate.has_queue())
     pair_refusal_time_ = now;
   const std::optional<ReceptionReport>& report = payload.feedback->reception;
   if (CallState* call = report ? calls_.find_call(report->call) : nullptr)
