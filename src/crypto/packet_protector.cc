@@ -1,6 +1,7 @@
 #include "crypto/packet_protector.h"
 
 #include <cassert>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 // length the receiver also tries later ranges; 8 of them cover 36 s at 14,000 packets per second.
 constexpr Duration kSilenceBeforeRangeSearch = 1s;
 constexpr unsigned kMaxSearchedRangeCount = 8;
+// A packet that the network held for half the period of its timestamp would seem new.
+constexpr Duration kMaxReorderingTime = 10s;
 constexpr std::string_view kSharedKeyLabel = "roamlink shared packet";
 
 SymmetricKey derive_next_key(const SymmetricKey& key) {
@@ -26,6 +29,14 @@ std::uint64_t expand_packet_number(std::uint32_t truncated, std::uint64_t range,
 }
 
 }  // namespace
+
+void PacketProtector::SpaceState::record_number(std::uint64_t number, TimePoint now) {
+  replay_window.record_number(number);
+  last_open_time = now;
+  if (now - checkpoint_time < kMaxReorderingTime) return;
+  min_packet_number = std::exchange(checkpoint_number, replay_window.get_next_expected());
+  checkpoint_time = now;
+}
 
 PacketProtector::PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id)
     : send_key_(keys.send_key),
@@ -97,14 +108,12 @@ tl::expected<std::uint64_t, OpenError> PacketProtector::accept_packet_number(
 
   for (unsigned range_index = 0; range_index < range_count; ++range_index) {
     const std::uint64_t number = first_number + range_index * range;
-    if (!space.replay_window.is_fresh(number) || !authenticate(number)) continue;
-    SpaceState& updated_space = get_or_create_space(header.space);
-    updated_space.replay_window.record_number(number);
-    updated_space.last_open_time = now;
+    if (!space.is_fresh(number) || !authenticate(number)) continue;
+    get_or_create_space(header.space).record_number(number, now);
     return number;
   }
-  return tl::unexpected(space.replay_window.is_fresh(first_number) ? OpenError::kUnauthenticated
-                                                                   : OpenError::kReplayed);
+  return tl::unexpected(space.is_fresh(first_number) ? OpenError::kUnauthenticated
+                                                     : OpenError::kReplayed);
 }
 
 const PacketProtector::SpaceState& PacketProtector::get_space(PacketSpace space) const {

@@ -75,6 +75,16 @@ class PacketProtector {
     std::uint64_t next_packet_number = 0;
     TimePoint last_open_time = kDistantPast;
     ReplayWindow replay_window;
+    /// Lower numbers were overtaken at least `kMaxReorderingTime` ago.
+    std::uint64_t min_packet_number = 0;
+    /// The window's next expected number at `checkpoint_time`.
+    std::uint64_t checkpoint_number = 0;
+    TimePoint checkpoint_time = kDistantPast;
+
+    [[nodiscard]] bool is_fresh(std::uint64_t number) const {
+      return number >= min_packet_number && replay_window.is_fresh(number);
+    }
+    void record_number(std::uint64_t number, TimePoint now);
   };
   using TransferSpaces = std::array<SpaceState, kPacketSpaceCount - 1>;
 
