@@ -57,17 +57,21 @@ void LeaseChecker::observe_send(const Datagram& datagram, RunTime now) {
   const auto cookie = cookies_.find(to_underlying(request->cookie));
   if (cookie == cookies_.end()) return;
   std::vector<Proof>& proofs = proofs_[cookie->second.flow_key];
-  if (std::ranges::count(proofs, datagram.origin.phone, &Proof::phone) == 0) {
-    const DatagramOrigin& origin = datagram.origin;
-    const Link& link = world_.phones[origin.phone].links[to_underlying(origin.path_end.link)];
-    const Duration delay = origin.is_for_gateway ? Duration{} : link.get_epoch(now).core_delay;
-    proofs.push_back({origin.phone, now, now + delay});
-    if (!origin.is_for_gateway) {
-      record_.phones[origin.phone].sightings.push_back({.time = now + delay,
-                                                        .sender = kNoIndex,
-                                                        .kind = PathKind::kRelayed,
-                                                        .receiver_end = origin.path_end});
-    }
+  const DatagramOrigin& origin = datagram.origin;
+  const Link& link = world_.phones[origin.phone].links[to_underlying(origin.path_end.link)];
+  const Duration delay = origin.is_for_gateway ? Duration{} : link.get_epoch(now).core_delay;
+  const auto proof = std::ranges::find(proofs, origin.phone, &Proof::phone);
+  if (proof != proofs.end()) {
+    // A later proof over a faster link may overtake the first.
+    proof->arrival_time = std::min(proof->arrival_time, now + delay);
+    return;
+  }
+  proofs.push_back({origin.phone, now, now + delay});
+  if (!origin.is_for_gateway) {
+    record_.phones[origin.phone].sightings.push_back({.time = now + delay,
+                                                      .sender = kNoIndex,
+                                                      .kind = PathKind::kRelayed,
+                                                      .receiver_end = origin.path_end});
   }
 }
 

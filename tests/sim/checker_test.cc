@@ -1,4 +1,5 @@
 #include "base/random.h"
+#include "crypto/relay_authentication.h"
 #include "roamlink/transfer_manager.h"
 #include "sim/record/lease_checker.h"
 #include "sim/record/phone_random.h"
@@ -69,6 +70,40 @@ TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
          make_fault("a", "nat_rebind", "indexes=[1], start_s=10")});
     EXPECT_EQ(run.summary.violations.get_count(Check::kMediaWithoutLease) > 0, is_planted);
   }
+}
+
+TEST(CheckerTest, P1CountsTheProofThatReachesTheRelayFirst) {
+  const World world = build_pair_world({});
+  RunRecord record(world);
+  ObserverRecord observer;
+  LeaseChecker checker(world, record, observer);
+  const auto encode_message = [](const RelayMessage& message) {
+    DatagramBuffer buffer;
+    const ByteView sealed = seal_relay_message(message, {}, buffer);
+    return decltype(Datagram::payload)(sealed.begin(), sealed.end());
+  };
+  const AddressCookie cookie{7};
+  Datagram request;
+  request.origin.server = 0;
+  request.payload = encode_message(ProofRequest{.cookie = cookie});
+  checker.observe_hop(request, 1s);
+  // LTE has a delay of 25 ms, and Wi-Fi of 5 ms.
+  for (const auto& [link, time] : {std::pair(LinkId{1}, 1010ms), std::pair(LinkId{0}, 1020ms)}) {
+    Datagram proof;
+    proof.origin.phone = 1;
+    proof.origin.path_end.link = link;
+    proof.payload = encode_message(BindRequest{.cookie = cookie, .route_proof = 1});
+    checker.observe_send(proof, time);
+  }
+  PhoneRandom random(1, 1);
+  Datagram media;
+  media.origin = {
+      .phone = 0, .has_media = true, .connection_id = generate_random<ConnectionId>(random)};
+  media.origin.server = 0;
+  checker.observe_hop(media, 1024ms);
+  EXPECT_EQ(observer.violations.get_count(Check::kMediaWithoutLease), 1U);
+  checker.observe_hop(media, 1026ms);
+  EXPECT_EQ(observer.violations.get_count(Check::kMediaWithoutLease), 1U);
 }
 
 TEST(CheckerTest, P1LimitsMediaToAnAddressThatChangedOwner) {
