@@ -242,7 +242,7 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
   const bool is_loopback =
       std::ranges::equal(beacon.certificate, context_.get_encoded_certificate());
   if (link == nullptr || is_loopback) return false;
-  if (beacon.wire_version < kWireVersion) {
+  if (beacon.wire_version < kFirstVersionWithBeaconNonce) {
     record_outdated_neighbor(beacon, now);
     return false;
   }
@@ -269,11 +269,14 @@ bool BeaconClient::handle_beacon(const Route& route, const Beacon& beacon, TimeP
   std::optional<Certificate> certificate = context_.verify_device_certificate(beacon.certificate);
   if (!certificate) return false;
   if (beacon.kind == BeaconKind::kAnnouncement) charge_announcement(*link, *certificate, now);
-  if (is_answered) {
-    send_beacon(route, {.uplinks = link->uplinks}, now);
-  } else if (beacon.pool_map_epoch < epoch) {
-    schedule_announcements(*link, /*is_optional=*/true, now);
+  if (is_answered) send_beacon(route, {.uplinks = link->uplinks}, now);
+  if (beacon.wire_version < kWireVersion) {
+    // A handshake names the mismatch at both ends. Tunnels and pool maps need the same version.
+    context_.raise_event(directory_event::CertificateFound{std::move(*certificate), route});
+    return false;
   }
+  if (!is_answered && beacon.pool_map_epoch < epoch)
+    schedule_announcements(*link, /*is_optional=*/true, now);
   context_.raise_event(directory_event::CertificateFound{
       std::move(*certificate), route, beacon.uplinks,
       seeks_member ? std::optional(beacon.target) : std::nullopt});

@@ -28,7 +28,7 @@ void encode_beacon(const Beacon& beacon, ByteWriter& writer) {
   writer.write_varint(beacon.pool_map_epoch);
   if (beacon.wire_version == 1) return writer.write_bytes(beacon.certificate);
   writer.write_sized_bytes(beacon.certificate);
-  if (beacon.wire_version < kWireVersion) return;
+  if (beacon.wire_version < kFirstVersionWithBeaconNonce) return;
   writer.write(beacon.nonce);
   if (beacon.map_fingerprint != 0) {
     write_integer_field(writer, kMapFingerprintFieldType, beacon.map_fingerprint);
@@ -51,7 +51,7 @@ Beacon decode_beacon(ByteReader& reader, std::uint8_t wire_version) {
   beacon.pool_map_epoch = reader.read_varint();
   beacon.certificate = wire_version == 1 ? reader.read_remaining()
                                          : reader.read_sized_bytes(kMaxRecordCertificateSize);
-  if (wire_version < kWireVersion) return beacon;
+  if (wire_version < kFirstVersionWithBeaconNonce) return beacon;
   beacon.nonce = reader.read<std::uint32_t>();
   read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     const auto fingerprint = ByteReader(value).read<std::uint64_t>();

@@ -39,6 +39,9 @@ enum class BeaconKind : std::uint8_t {
   kUplinkSolicitation,  ///< Asks the devices that have an uplink to offer for an announcement.
 };
 
+/// From this wire version on, beacons have one format.
+inline constexpr std::uint8_t kFirstVersionWithBeaconNonce = 3;
+
 struct Beacon {
   BeaconKind kind{};
   DeviceId target{};         ///< kQuery and kMemberSolicitation.
@@ -50,7 +53,7 @@ struct Beacon {
   std::uint64_t map_fingerprint = 0;  ///< 0 in epoch 1.
   /// Of the sender's other maps; at most `kMaxAnnouncedMapCount`.
   std::vector<std::uint64_t> other_map_fingerprints;
-  /// At most `kWireVersion`. An earlier version has no field after `certificate`.
+  /// At most `kWireVersion`. Below `kFirstVersionWithBeaconNonce`, no field follows `certificate`.
   std::uint8_t wire_version = kWireVersion;
 };
 

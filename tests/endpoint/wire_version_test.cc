@@ -124,6 +124,30 @@ TEST_P(OutdatedNeighborTest, IsNamedWithoutServers) {
 
 INSTANTIATE_TEST_SUITE_P(Versions, OutdatedNeighborTest, testing::Values(1, 2));
 
+TEST_F(WireVersionTest, NeighborWithBeaconsOfVersion3GetsAHandshakeWithoutServers) {
+  DropCounters drops;
+  MemoryStateCache cache;
+  RecordingSink sink;
+  DirectoryContext context(bob_.identity, sink, random_, cache, drops,
+                           [&]() -> const PoolMap& { return *bob_.identity->pool_map; });
+  network_.modify_transit = [&](LocalNetwork::Transit& transit) {
+    const std::optional<LocalMessage> message =
+        context.open_local_message(transit.datagram.payload);
+    if (!message) return;
+    Beacon beacon = std::get<Beacon>(*message);
+    beacon.wire_version = 3;
+    context.send_local_message(transit.datagram.route, beacon);
+    const Bytes payload = sink.take_datagrams().at(0).payload;
+    // Version 3 has the same fields.
+    EXPECT_EQ(payload.size(), transit.datagram.payload.size());
+    transit.datagram.payload = payload;
+  };
+  network_.run_for(3s);
+  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+  network_.run_for(1s);
+  EXPECT_NO_THROW(find_message<HandshakeInitiation>());
+}
+
 TEST_F(WireVersionTest, CalleeThatRegisteredWithVersion1IsNamed) {
   // Only a directory client runs for bob. Like version 1, it answers no initiation.
   bob_.core->remove_link(LinkId{0}, network_.now);

@@ -218,6 +218,14 @@ void DeviceNetwork::handle_translator(AddressTranslator translator) {
   }
 }
 
+void DeviceNetwork::report_version_mismatch(const std::string& description) {
+  constexpr Duration kReportInterval = 60s;
+  const TimePoint now = read_clock();
+  if (now - mismatch_report_time_ < kReportInterval) return;
+  mismatch_report_time_ = now;
+  log_(LogLevel::kWarning, description);
+}
+
 void DeviceNetwork::handle_unanswered_link() {
   resolver_.handle_unanswered_link();
   network_loop_.post([this] {

@@ -62,6 +62,7 @@ class DeviceNetwork final : public DatagramSink,
   }
   [[nodiscard]] TlsContext get_tls_context() const override { return tls_context_; }
   void handle_unanswered_link() override;
+  void report_version_mismatch(const std::string& description) override;
   Result<LinkId> add_stream_link(OpenLink link) override;
   void remove_stream_link(LinkId id) override;
   void deliver_datagrams(LinkId link, std::span<const ReceivedDatagram> datagrams) override {
@@ -79,6 +80,7 @@ class DeviceNetwork final : public DatagramSink,
   TlsContext tls_context_;
   NameResolver resolver_;
   std::map<LinkId, Traversal> traversals_;
+  TimePoint mismatch_report_time_ = kDistantPast;
   std::optional<LinkDiscovery> discovery_;  ///< Used on the network thread.
 };
 

@@ -5,6 +5,7 @@
 #include "platform/io/clock.h"
 #include "platform/traversal/server_index.h"
 #include "wire/datagram_type.h"
+#include "wire/version_range.h"
 
 namespace roamlink {
 namespace {
@@ -75,6 +76,11 @@ void ServerStream::start_attempt(const SocketAddress& ip, bool uses_tls, TimePoi
   open_connection(attempt, encode_stream_preface(server_.public_key),
                   {.on_frames = [this, &attempt](auto frames) { handle_frames(attempt, frames); },
                    .on_close = [this, &attempt] { handle_failure(attempt, read_clock()); },
+                   .on_version_mismatch =
+                       [this](std::uint8_t version) {
+                         context_.report_version_mismatch(
+                             describe_version_mismatch("server", server_.name, {version, version}));
+                       },
                    .on_key_mismatch =
                        [this, &attempt](ByteView preface) {
                          connect_to_successor(attempt, preface, read_clock());

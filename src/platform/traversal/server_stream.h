@@ -38,6 +38,8 @@ class ServerStream {
     /// The consecutive connections of each transport that failed soon after they were established.
     std::map<Transport, unsigned> failure_counts;
     int max_segment_size = kDefaultSegmentSize;
+    /// Gets the description of a server whose preface has another wire version.
+    std::function<void(const std::string& description)> report_version_mismatch;
   };
 
   /// `context` must outlive this object.

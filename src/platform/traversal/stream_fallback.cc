@@ -93,7 +93,8 @@ void StreamFallback::connect_to_home_servers() {
   if (!is_enabled_) return;
   if (!tunnel_) {
     tunnel_.emplace(loop_, link_, host_.get_translator(), host_.get_tls_context(),
-                    std::bind_front(&StreamFallback::handle_datagrams, this));
+                    std::bind_front(&StreamFallback::handle_datagrams, this),
+                    std::bind_front(&TraversalHost::report_version_mismatch, &host_));
   }
   for (const ServerInfo& server : host_.get_servers().get_servers()) {
     if (host_.get_servers().is_home_server(server.id)) tunnel_->connect_to_server(server);

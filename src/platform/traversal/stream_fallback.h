@@ -26,6 +26,8 @@ class TraversalHost {
 
   /// Reports that no server answers on some link, perhaps because the addresses are outdated.
   virtual void handle_unanswered_link() = 0;
+  /// Runs for each connection to a server of another wire version.
+  virtual void report_version_mismatch(const std::string& description) = 0;
   virtual Result<LinkId> add_stream_link(OpenLink link) = 0;
   virtual void remove_stream_link(LinkId id) = 0;
   virtual void deliver_datagrams(LinkId link, std::span<const ReceivedDatagram> datagrams) = 0;

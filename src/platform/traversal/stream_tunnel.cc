@@ -5,13 +5,15 @@
 namespace roamlink {
 
 StreamTunnel::StreamTunnel(EventLoop& loop, const OpenLink& link,
-                           const AddressTranslator& translator, TlsContext tls, Listener listener)
-    : context_{loop,
-               link,
-               translator,
-               std::move(tls),
-               std::move(listener),
-               std::bind_front(&StreamTunnel::schedule_timer, this)},
+                           const AddressTranslator& translator, TlsContext tls, Listener listener,
+                           std::function<void(const std::string&)> report_version_mismatch)
+    : context_{.loop = loop,
+               .link = link,
+               .translator = translator,
+               .tls = std::move(tls),
+               .deliver_datagrams = std::move(listener),
+               .schedule_timer = std::bind_front(&StreamTunnel::schedule_timer, this),
+               .report_version_mismatch = std::move(report_version_mismatch)},
       timer_(loop, [this] { advance_streams(); }) {}
 
 ServerStream* StreamTunnel::ensure_stream(const ServerInfo& server) {

@@ -18,7 +18,8 @@ class StreamTunnel {
 
   /// References must outlive this object. Without `tls`, only plain TCP is used.
   StreamTunnel(EventLoop& loop, const OpenLink& link, const AddressTranslator& translator,
-               TlsContext tls, Listener listener);
+               TlsContext tls, Listener listener,
+               std::function<void(const std::string& description)> report_version_mismatch);
 
   /// Connects to `server`, unless that is in progress or has just failed.
   void connect_to_server(const ServerInfo& server);
