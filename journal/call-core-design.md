@@ -754,3 +754,23 @@ Files are under `src/`, and `v2/` is `call_core_v2/`. Each track owns its tests.
 - **Frame packets give `PeerClock` submit times,** which look like a queue if frames have an age. The clock's tests must cover that.
 - **Silent traffic.** The model proves two relays per link and has no keepalives; this design proves three, and a keepalive costs about 100 bit/s per end. The hold's 51 s under congestion must enter `docs/promises.md`.
 - **Section 3 has had no review.**
+
+## Review of section 3
+
+An independent reading of sections 2 to 4; nothing here was run, except where a test is named. **The frame packet's construction is sound:** separate keys, one nonce per
+packet, an unambiguous MAC input, verification before decryption, and a pseudorandom function whose truncation costs only the removed bits. The bound of 2^-56 holds per
+connection, and is 2^-39 for 120,000. **The hop messages are authentic but not fresh**, and the attacker table understates what a replay does. None of these findings reveals or forges audio.
+
+| # | Finding | Effect | Change, at no cost in bytes |
+|---|---|---|---|
+| 1 | A link report is accepted again after its hop time wraps (16.4 s). The new owner of an address is often on the same Wi-Fi, and has recorded reports. | P1's 300 ms become 4.7 s. Today's answers cannot be replayed, so this is a new exemption. | Include the cookie of the binding's last proof in the tag, and try the previous cookie too. Media needs a proof within 4.7 s, so no report outlives a wrap. |
+| 2 | A report with the *same* echo and age is accepted. Without flag 8, one from another address sets `has_moved`. | A copy of the newest report, with no race, stops the listener's media for a round trip, as often as it is sent. | Require a greater (echo, age). For another address, send the proof request there, but leave the old address to the 300 ms limit. |
+| 3 | A flow report clears the speaker's record of unanswered media, and its echo wraps too. | As 1, on direct paths, for up to the lease's 5 s | Accept a report only if it echoes a packet of that flow that is unanswered and was sent after the record began. Let the tag cover the tag of the packet that it answers, which the speaker keeps until then. |
+| 4 | A long flow packet is valid for as long as the forwarding key, also after its flow has ended. | A replayed handover suspends the listener's links for that flow. Its number also enters the duplicate filter: with 65,536 recorded packets, an observer hides every new one. | Detect duplicates by the packet's last 8 bytes, not by its number. Apply a handover only from a packet whose hop time is within 1 s of what the flow's last packets predict; a new flow starts with a proof request for the masked links, not with a suspension that another flow shares. |
+| 5 | The trailer's 24 bits are checked even if the packet does not open, and "newest" is judged by its hop time. | One guess in 2^24, 28 minutes at 10,000 packets per second, can set the echo up to 8 s ahead. The relay then ignores every report for that long. That is more than one false sample. | Use a trailer only if its packet authenticates, also as a duplicate, and order trailers by arrival. |
+| 6 | Long packets, flow reports and short packets share the forwarding key. The short tag's input begins with a device id, whose first byte can be any type byte. | No practical forgery was found, but the domains are separate only by luck. | Begin that input with `7e`. |
+| 7 | A handover is one field of one packet, short packets may follow it, and fan-outs and forward requests have none. Its age saturates at 1,020 ms, below the long limit. | A lost handover, or a group call, gets a second 300 ms on the next relay. | Send long packets until a report answers the handover. Round the age up, and treat 255 as expired. Give fan-outs the field, or make such a listener leave the fan-out. |
+| 8 | Timestamps wrap after 262 s, and a silent connection's replay window lasts longer. | In the first core, a packet held for 262 s was delivered as timely, and one held for 140 s silenced the call (`DelayedPacketTest`). | Fixed in `PacketProtector::accept_packet_number`, which frame packets must use too. |
+| 9 | "A flood costs no audio": the refusal of frame packets travels only with feedback. | Frames are lost until the speaker hears it. | Send it at once, and repeat it until a full packet with frames arrives. Count a failure only for a number that is fresh. |
+
+`UnansweredMediaTest` states the limit for any core. Findings 1, 3 and 7 need cases there in which the new owner replays what it has recorded, and in which the first handover is lost.
