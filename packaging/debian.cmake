@@ -18,8 +18,8 @@ set(CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_LIST_DIR}/server_s
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libroamlink${abi_version})
 set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The shared library.")
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
-# Both have libroamlink_c.so.0. The earlier package stays installed for its libroamlink.so.0.1.
-set(CPACK_DEBIAN_LIBRARY_PACKAGE_REPLACES libroamlink0.1)
+# Each has libroamlink_c.so.0. An earlier package stays installed for its C++ library.
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_REPLACES "libroamlink0.1, libroamlink0.3")
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libroamlink-dev)
