@@ -11,36 +11,17 @@ constexpr Duration kMinResponseInterval = 30ms;
 // Bounds what replays of one initiation can make this device send.
 constexpr std::size_t kMaxResponsesPerInitiation = 100;
 constexpr std::string_view kCacheKey = "confirmed-initiations";
-constexpr std::uint8_t kCacheFormatVersion = 1;
-
-/// Returns the cached value, or one without keys if that is missing or malformed.
-Bytes load_confirmed_keys(StateCache& cache) {
-  Bytes encoded = cache.load_value(kCacheKey).value_or(Bytes{});
-  if (encoded.size() % sizeof(std::uint64_t) != 1 || encoded.front() != kCacheFormatVersion)
-    return {kCacheFormatVersion};
-  return encoded;
-}
 
 }  // namespace
 
 HandshakeResponder::HandshakeResponder(const CoreContext& context, const HandshakeKeys& keys,
                                        DropCounters& drops, std::string& version_error,
                                        StateCache& cache)
-    : context_(context), keys_(keys), drops_(drops), version_error_(version_error), cache_(cache) {
-  const Bytes encoded = load_confirmed_keys(cache);
-  for (ByteReader reader(ByteView(encoded).subspan(1)); reader.get_remaining_size() > 0;)
-    confirmed_keys_.add_value(reader.read<std::uint64_t>());
-}
-
-void HandshakeResponder::store_confirmed_key(std::uint64_t key) {
-  confirmed_keys_.add_value(key);
-  Bytes encoded = load_confirmed_keys(cache_);
-  if (encoded.size() > kMaxConfirmedKeyCount * sizeof(key))
-    encoded.erase(encoded.begin() + 1, encoded.begin() + 1 + sizeof(key));
-  encoded.resize(encoded.size() + sizeof(key));
-  ByteWriter(MutableByteView(encoded).last(sizeof(key))).write(key);
-  cache_.store_value(kCacheKey, encoded);
-}
+    : context_(context),
+      keys_(keys),
+      drops_(drops),
+      version_error_(version_error),
+      confirmed_keys_(cache, kCacheKey, kMaxConfirmedKeyCount) {}
 
 void HandshakeResponder::handle_initiation(const Route& route,
                                            const HandshakeInitiation& initiation,
@@ -163,7 +144,8 @@ CompletedHandshake HandshakeResponder::confirm_handshake(ConnectionId id) {
   Entry& entry = *half_open_entries_.extract(id).mapped();
   CompletedHandshake handshake = std::move(*std::exchange(entry.handshake, nullptr));
   entry.response = {};
-  store_confirmed_key(ByteReader(entry.ephemeral_key).read<std::uint64_t>());
+  confirmed_keys_.add_value(ByteReader(entry.ephemeral_key).read<std::uint64_t>());
+  confirmed_keys_.store_values();
   discard_handshakes(entry.peer);
   return handshake;
 }

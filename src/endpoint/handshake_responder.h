@@ -9,10 +9,10 @@
 #include <optional>
 #include <string>
 
-#include "base/recent_values.h"
 #include "base/token_bucket.h"
 #include "call_core/home_order.h"
 #include "call_core/local_links.h"
+#include "directory/replay_memory.h"
 #include "endpoint/handshake_keys.h"
 
 namespace roamlink {
@@ -61,20 +61,18 @@ class HandshakeResponder {
                                          TimePoint now);
   void send_response(Entry& entry, const Route& route, TimePoint now);
   void remove_oldest_entry();
-  void store_confirmed_key(std::uint64_t key);
 
   const CoreContext& context_;
   const HandshakeKeys& keys_;
   DropCounters& drops_;
   std::string& version_error_;
-  StateCache& cache_;
   /// A handshake takes about 0.3 ms, so this keeps most of the thread free for media.
   TokenBucket budget_{1000, 200};
   std::deque<std::unique_ptr<Entry>> entries_;  ///< Oldest first.
   absl::flat_hash_map<PublicKey, Entry*> entries_by_key_;
   absl::flat_hash_map<ConnectionId, Entry*> half_open_entries_;
   /// The first bytes of the ephemeral keys of confirmed handshakes, which no initiator repeats.
-  RecentValues<std::uint64_t, kMaxConfirmedKeyCount> confirmed_keys_;
+  ReplayMemory confirmed_keys_;
 };
 
 }  // namespace roamlink
