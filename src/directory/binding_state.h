@@ -32,6 +32,7 @@ class BindingState {
 
   /// The outstanding request fails at `timeout_time`, and is duplicated at `hedge_time`.
   void set_timers(TimePoint timeout_time, TimePoint hedge_time);
+  void set_hedge_time(TimePoint time) { hedge_time_ = time; }
   /// Returns true once when the outstanding request has timed out.
   bool poll_timeout(TimePoint now);
   /// Returns true once when the duplicate is due.

@@ -34,7 +34,7 @@ class DirectoryClient::Implementation {
       case DatagramProtocol::kRegistry:
         registry_.handle_datagram(route, datagram, now);
         // The link may have returned while its bindings back off.
-        if (!relays_.has_answering_relay(route.link)) relays_.refresh_bindings(route.link, now);
+        if (!relays_.has_answering_relay(route.link)) relays_.handle_link_return(route.link, now);
         break;
       case DatagramProtocol::kRelay:
         is_from_relay = relays_.handle_datagram(route, datagram, now);

@@ -47,6 +47,10 @@ AddressFamily get_other_family(AddressFamily family) {
   return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
 }
 
+Duration get_hedge_delay(const BindingState& state) {
+  return std::max(kHedgeDelay, state.get_smoothed_rtt().value_or(0ms) * 3 / 2);
+}
+
 bool needs_next_request(const BindingState& state) {
   return state.get_incomplete_count() > 0 && state.get_incomplete_count() <= kMaxIncompleteCount;
 }
@@ -227,9 +231,8 @@ void LinkBindings::start_request(Slot& slot, TimePoint now) {
   const bool is_hedged = slot.is_speculative &&
                          &slot == &*std::ranges::find(slots_, true, &Slot::is_speculative) &&
                          !state.is_proven() && state.get_failure_count() == 0;
-  const Duration hedge_delay =
-      std::max(kHedgeDelay, state.get_smoothed_rtt().value_or(0ms) * 3 / 2);
-  state.set_timers(now + get_request_timeout(state), is_hedged ? now + hedge_delay : kNever);
+  state.set_timers(now + get_request_timeout(state),
+                   is_hedged ? now + get_hedge_delay(state) : kNever);
   send_request(slot, now);
 }
 
@@ -322,6 +325,15 @@ void LinkBindings::refresh_bindings(TimePoint now) {
     if (!needs_request(slot)) continue;
     slot.state.get_next_timeout() == kNever ? start_request(slot, now) : send_request(slot, now);
   }
+}
+
+void LinkBindings::handle_link_return(TimePoint now) {
+  refresh_bindings(now);
+  const auto slot = std::ranges::find_if(slots_, [&](const Slot& each) {
+    return each.state.get_last_request().send_time == now && each.state.was_answered() &&
+           !pool_.find_relay(each.binding.server)->has_failed;
+  });
+  if (slot != slots_.end()) slot->state.set_hedge_time(now + get_hedge_delay(slot->state));
 }
 
 void LinkBindings::poll_relay(TimePoint now) {

@@ -64,6 +64,8 @@ class LinkBindings {
   void prove_routes(ServerId server, TimePoint now);
   /// Proves the bindings at once, within a rate limit.
   void refresh_bindings(TimePoint now);
+  /// As `refresh_bindings`, on a link that is heard again. One request is hedged, as on a new link.
+  void handle_link_return(TimePoint now);
   /// Sends one request that is not repeated. Its answer shows that the link has returned, or that
   /// its NAT mappings have changed.
   void poll_relay(TimePoint now);

@@ -120,6 +120,10 @@ void RelayClient::refresh_bindings(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->refresh_bindings(now);
 }
 
+void RelayClient::handle_link_return(LinkId link, TimePoint now) {
+  if (LinkBindings* bindings = find_link(link)) bindings->handle_link_return(now);
+}
+
 void RelayClient::poll_relay(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
 }

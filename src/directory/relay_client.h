@@ -35,6 +35,7 @@ class RelayClient {
   /// Returns the longest interval between bursts that keeps the NAT mappings of every link.
   [[nodiscard]] Duration get_keepalive_interval() const;
   void refresh_bindings(LinkId link, TimePoint now);
+  void handle_link_return(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
   void refresh_all_bindings(TimePoint now);
   void handle_clock_discontinuity(TimePoint now);

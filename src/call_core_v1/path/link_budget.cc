@@ -63,6 +63,10 @@ bool is_queue_harmful(const DelayEstimator& estimate, Duration duration, Duratio
   const Duration limit =
       std::min(delay_limit,
                std::max(kDefaultDelayLimit, estimate.get_base_delay() + kMaxSlowPathQueueDelay));
+  // A long deadline is often chosen for a link with much jitter, which looks like a growing queue.
+  if (delay_limit > kDefaultDelayLimit + kMaxSlowPathQueueDelay &&
+      estimate.get_queue_delay() <= 2 * estimate.get_jitter())
+    return false;
   // A short queue that is full neither grows nor makes frames late, but drops them.
   const bool is_overfilled =
       (estimate.is_queue_growing() && !estimate.is_delay_step()) || estimate.has_excess_loss();
