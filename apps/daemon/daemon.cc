@@ -121,6 +121,9 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
   emit_device_event({{"event", "ready"},
                      {"name", endpoint_.get_name()},
                      {"message", fmt::format("Device {} is up", endpoint_.get_name())}});
+  if (options_.uses_time_reference) {
+    time_reference_.emplace(loop_, endpoint_, options_.max_clock_error);
+  }
   worker_thread_.emplace(worker_, "roamlink-worker");
   loop_thread_.emplace(loop_, "roamlink-media");
 }

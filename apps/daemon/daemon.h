@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "daemon/client_handler.h"
+#include "daemon/system_time_reference.h"
 #include "daemon/trace_writer.h"
 #include "daemon/transfer_json.h"
 #include "platform/io/loop_thread.h"
@@ -78,6 +79,7 @@ class Daemon {
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_{loop_, [this] { watch_listener(); }};
   std::optional<DescriptorWatcher> event_watcher_;  ///< Empty after `flush_failures`.
+  std::optional<SystemTimeReference> time_reference_;
   std::optional<LoopThread> worker_thread_;
   std::optional<LoopThread> loop_thread_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -26,6 +27,10 @@ struct DaemonOptions {
   std::vector<std::string> allowed_callers;
   std::string record_directory;
   std::string trace_path;
+  /// The system clock is the Endpoint's time reference, with `max_clock_error` or else the kernel's
+  /// error bound.
+  bool uses_time_reference = false;
+  std::optional<Duration> max_clock_error;
 };
 
 [[nodiscard]] inline bool has_audio_source(const DaemonOptions& options) {

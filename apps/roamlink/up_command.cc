@@ -1,3 +1,4 @@
+#include "base/time_util.h"
 #include "command.h"
 #include "device_session.h"
 #include "name_patterns.h"
@@ -127,6 +128,20 @@ void add_congestion_control_option(CLI::App& command, Tuning& tuning) {
       ->check(CLI::IsMember({"delay-target", "delivery-rate"}));
 }
 
+void add_time_reference_options(CLI::App& command, DaemonOptions& daemon) {
+  command.add_flag("--time-reference", daemon.uses_time_reference,
+                   "Use the system clock, which GNSS or chrony keeps on UTC, for exact deadlines "
+                   "with peers that have a reference too");
+  command
+      .add_option_function<double>(
+          "--max-clock-error",
+          [&daemon](double error_ms) { daemon.max_clock_error = convert_seconds(error_ms / 1000); },
+          "The system clock's largest error (default: the bound that the kernel reports)")
+      ->type_name("MS")
+      ->transform(make_range_validator(0.001, to_milliseconds(kMaxTimeReferenceError)))
+      ->needs("--time-reference");
+}
+
 }  // namespace
 
 void add_up_command(CLI::App& app) {
@@ -142,6 +157,7 @@ void add_up_command(CLI::App& app) {
   add_device_options(command, options->device);
   add_receive_options(command, daemon.endpoint.transfer);
   add_congestion_control_option(command, daemon.endpoint.tuning);
+  add_time_reference_options(command, daemon);
   add_media_options(command, daemon.answer_media);
   command
       .add_option("--record-dir", daemon.record_directory,

@@ -98,6 +98,13 @@ class Endpoint {
   /// Adds an address at which `peer` may be reachable. It is challenged like any other candidate.
   Result<void> add_peer_candidate(std::string_view peer, const SocketAddress& address);
 
+  /// States that UTC is now within `max_error` of `time`, as from a GNSS receiver. `max_error` must
+  /// include the time that the reading took to reach this call. Repeat the call about once per
+  /// second: the bound grows by 0.1 ms per second, and a suspend discards it. Between two devices
+  /// with a reference, the deadline is exact on any route. Fails with kInvalidArgument, and discards
+  /// the reference, if it contradicts the round trips to synchronized servers.
+  Result<void> set_time_reference(UtcTime time, Duration max_error);
+
   /// Returns the name in the device's certificate.
   [[nodiscard]] const std::string& get_name() const;
   /// After `close`, has no links and no peers.

@@ -85,6 +85,10 @@ struct EndpointStatus {
   std::string pool_error;
   /// Names the last peer, caller or callee, that has no wire version in common with this device.
   std::string peer_version_error;
+  /// The current error bound of the time reference. Absent if there is none.
+  std::optional<Duration> time_reference_error;
+  /// How often round trips have contradicted this device's reference or that of a peer.
+  std::uint64_t time_reference_conflict_count = 0;
 };
 
 }  // namespace roamlink

@@ -11,6 +11,11 @@ namespace roamlink {
 using TimePoint = std::chrono::steady_clock::time_point;
 using Duration = TimePoint::duration;
 
+/// A time in UTC, as Unix time.
+using UtcTime = std::chrono::sys_time<Duration>;
+/// The largest `max_error` of a time reference.
+inline constexpr Duration kMaxTimeReferenceError = std::chrono::seconds(1);
+
 /// The timeout of a component that has no timer running.
 inline constexpr TimePoint kNever = TimePoint::max();
 

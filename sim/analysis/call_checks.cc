@@ -4,6 +4,7 @@
 
 #include "sim/analysis/call_conditions.h"
 #include "sim/world/gateway_reachability.h"
+#include "sim/world/utc_clock.h"
 
 namespace roamlink::sim {
 namespace {
@@ -39,9 +40,11 @@ class CallChecker {
         std::max(conditions_.find_max_asymmetry(kCheckPacketSize) - kMaxExactAsymmetry,
                  Duration::zero()) /
             2;
+    const bool has_references =
+ has_time_reference(scenario_, call_.source) && has_time_reference(scenario_, call_.target);
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= scenario_.voice.deadline) continue;
-      if (frame.delay <= limit) {
+      if (frame.delay <= limit && !has_references) {
         ++context_.summary.counts["late_frames_on_asymmetric_paths"];
         continue;
       }

@@ -2,6 +2,7 @@
 
 #include "wire/registry_messages.h"
 #include "wire/relay_messages.h"
+#include "sim/world/utc_clock.h"
 
 namespace roamlink::sim {
 namespace {
@@ -124,6 +125,10 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
   idle_time = std::max(idle_time, now_) + pool_.relay_datagram_cost;
   add_to_bucket(record_.relay_cpu, now_, pool_.relay_datagram_cost);
 
+  if (const Duration max_error = world_.scenario.server_clock_error; max_error != Duration{}) {
+    relay_->set_wall_clock(
+        read_utc_time(index_, max_error, now_).time_since_epoch() - read_clock().time_since_epoch(), max_error);
+  }
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
                           queue_delay);
   std::vector<RelayedPacket> packets = list_fan_out_copies(datagram);

@@ -67,6 +67,7 @@ class ScenarioGenerator : private ScenarioWriter {
     write("[pool]\nserver_count = {}\nfsync_ms = {}", server_count_, choose({0.3, 2.0, 10.0}));
     if (has_field_conditions_ && draw_bool(0.3)) write_server_distances(*this);
     write("[clocks]\nmax_drift_ppm = {}", choose({0, 100, 100}));
+    if (variant_.has_time_references) write("reference_error_ms = 1\nserver_error_ms = 1");
     write("[voice]\ntalk_share = {}", choose({0.1, 0.1, 0.2, 0.2, 0.4}));
     write("talkspurt_median_s = {}", choose({0.3, 1.0, 1.0, 3.0}));
     write("frame_size = {}", choose({20, 80, 80, 80, 400}));

@@ -17,6 +17,8 @@ inline constexpr std::uint64_t kFirstSeedWithChannel = 4'000'000;
 struct FuzzVariant {
   /// No phone is told of a clock step, and a scenario without a step gets one.
   bool has_hidden_clock_steps = false;
+  /// Every phone has a time reference, and the servers are synchronized.
+  bool has_time_references = false;
 };
 
 /// Returns the text of a small scenario with a random topology, workload and schedule of faults.

@@ -312,6 +312,11 @@ struct Scenario {
   VoiceSettings voice;
   Duration max_clock_offset = 1'000'000s;
   double max_clock_drift_ppm = 100;
+  /// The error bounds of the servers' wall clocks and of the phones' time references. With 0, the
+  /// servers are not synchronized, and no phone has a reference.
+  Duration server_clock_error{};
+  Duration time_reference_error{};
+  double time_reference_share = 1;  ///< Of the phones.
   Tuning tuning;
   InjectedDefects defects;
   GatewaySettings gateway;

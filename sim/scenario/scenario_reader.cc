@@ -270,6 +270,9 @@ Scenario read_scenario(const toml::table& document, double scale) {
   root.read_table("clocks", [&](TableReader& reader) {
     reader.read("max_offset_s", scenario.max_clock_offset);
     reader.read("max_drift_ppm", scenario.max_clock_drift_ppm, {0, 10'000});
+    reader.read("server_error_ms", scenario.server_clock_error, {0, 1000});
+    reader.read("reference_error_ms", scenario.time_reference_error, {0, 1000});
+    reader.read("reference_share", scenario.time_reference_share, kShareBounds);
   });
   root.read_table("gateway", [&](TableReader& reader) {
     reader.read("forwards_for_neighbors", scenario.gateway.forwards_for_neighbors);

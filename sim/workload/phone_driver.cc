@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/work_counter.h"
+#include "sim/world/utc_clock.h"
 
 namespace roamlink::sim {
 namespace {
@@ -33,8 +34,19 @@ void PhoneDriver::set_time(RunTime now) {
   now_ = {now, phone_.clock.read(now)};
   if (!is_running_) return;
   const Duration monotonic_time = now_.local.time_since_epoch() - phone_.get_suspended_time(now);
-  if (suspend_detector_.detect_resume({now_.local, monotonic_time, now_.local}) && endpoint_)
+  if (suspend_detector_.detect_resume({now_.local, monotonic_time, now_.local}) && endpoint_) {
     endpoint_->handle_clock_discontinuity(now_.local);
+    reference_due_time_ = now;
+  }
+  update_time_reference();
+}
+
+void PhoneDriver::update_time_reference() {
+  if (!endpoint_ || now_.time < reference_due_time_ || !has_time_reference(world_.scenario, index_)) return;
+  reference_due_time_ = now_.time + 1s;
+  const Duration max_error = world_.scenario.time_reference_error;
+  // Servers refute it after a hidden step, until they have been measured again.
+  std::ignore = endpoint_->set_time_reference(read_utc_time(index_, max_error, now_.time), max_error, now_.local);
 }
 
 void PhoneDriver::apply_world(RunTime now) {
@@ -131,6 +143,8 @@ void PhoneDriver::store_value(std::string_view key, ByteView value) {
 void PhoneDriver::power_on() {
   endpoint_.emplace(identity_, EndpointEnvironment{*this, random_, *this, storage_},
                     Application::get_endpoint_settings(world_), now_.local);
+  reference_due_time_ = now_.time;
+  update_time_reference();
   reported_links_.assign(phone_.links.size(), std::nullopt);
   application_.start(*endpoint_, now_.time);
 }

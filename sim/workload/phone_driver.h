@@ -40,6 +40,8 @@ class PhoneDriver final : private DatagramSink, private StateCache {
 
   /// Also tells a running Endpoint of a suspend or a clock step since the last call.
   void set_time(RunTime now);
+  /// Gives the Endpoint a time reference once per second, if the phone has one.
+  void update_time_reference();
   void power_on();
   void power_off();
   void report_links();
@@ -59,6 +61,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   Instant now_;
   SuspendDetector suspend_detector_;
   RunTime next_timeout_ = kEndOfTime;
+  RunTime reference_due_time_{};
   bool is_running_ = false;
   std::optional<PhoneCpu> cpu_;
   std::vector<Datagram> queued_datagrams_;  ///< Unused if `cpu_` has a value.

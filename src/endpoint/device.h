@@ -25,6 +25,7 @@ class Device : private PeerConnector, private GatewayHost {
     return keys_.get_identity().certificate;
   }
   [[nodiscard]] const PoolMap& get_pool_map() const { return directory_.get_pool_map(); }
+  [[nodiscard]] DeviceClock& get_clock() const { return directory_.get_clock(); }
   [[nodiscard]] std::string_view get_pool_error() const { return directory_.get_pool_error(); }
   [[nodiscard]] std::string_view get_peer_version_error() const { return peer_version_error_; }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;

@@ -116,7 +116,19 @@ def open_call(peer, talk=None, **options):
     return call_id
 
 
+def update_time_reference(error_s):
+    while True:
+        endpoint.set_time_reference(time.time() + error_s, 0.002)
+        time.sleep(1)
+
+
+def start_time_reference(error_s=0):
+    endpoint.set_time_reference(time.time() + error_s, 0.002)
+    threading.Thread(target=update_time_reference, args=(error_s,), daemon=True).start()
+
+
 COMMANDS = {
+    "start_time_reference": start_time_reference,
     "open_call": open_call,
     "start_talking": start_talking,
     "stop_talking": lambda call: stop_flags[call].set(),

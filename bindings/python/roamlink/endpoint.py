@@ -342,6 +342,16 @@ class Endpoint:
         """Add an "IP:PORT" at which `peer` may be reachable."""
         library.roamlink_add_peer_candidate(self._handle, encode_text(peer), encode_text(address))
 
+    def set_time_reference(self, unix_time_s: float, max_error_s: float) -> None:
+        """State that UTC is now within `max_error_s` of `unix_time_s`, as from a GNSS receiver.
+
+        Repeat it about once per second. Between two devices with a reference, the deadline is exact
+        on any route.
+        """
+        library.roamlink_set_time_reference(
+            self._handle, _native.to_microseconds("unix_time_s", unix_time_s), _native.to_microseconds("max_error_s", max_error_s)
+        )
+
     def _create_id(self, function: Callable[..., object], *arguments: object) -> int:
         result = ctypes.c_uint64()
         function(self._handle, *arguments, result)

@@ -107,6 +107,8 @@ Json describe_endpoint(const EndpointStatus& status, std::span<const TransferSta
           {"pool_error", status.pool_error.empty() ? Json() : Json(status.pool_error)},
           {"peer_version_error",
            status.peer_version_error.empty() ? Json() : Json(status.peer_version_error)},
+          {"time_reference_error_ms", status.time_reference_error ? Json(to_milliseconds(*status.time_reference_error)) : Json()},
+          {"time_reference_conflict_count", status.time_reference_conflict_count},
           {"dropped_datagrams",
            {{"malformed", drops.malformed_count},
             {"unauthenticated", drops.unauthenticated_count},

@@ -192,6 +192,16 @@ Result<void> Endpoint::add_peer_candidate(std::string_view peer, const SocketAdd
   });
 }
 
+Result<void> Endpoint::set_time_reference(UtcTime time, Duration max_error) {
+  const TimePoint call_time = read_clock();
+  return driver_->get_core().update_core([&](EndpointCore& core, TimePoint now) {
+    // The wait for the mutex must not count as an error. The limit avoids an overflow.
+    const Duration wait_time = now - call_time;
+    return core.set_time_reference(std::min(time, UtcTime::max() - wait_time) + wait_time,
+                                   max_error, now);
+  });
+}
+
 const std::string& Endpoint::get_name() const { return driver_->get_name(); }
 
 EndpointStatus Endpoint::get_status() const { return driver_->get_status(); }

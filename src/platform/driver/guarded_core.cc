@@ -68,6 +68,14 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
   };
   log_new_error(core.get_pool_error(), logged_pool_error_);
   log_new_error(core.get_peer_version_error(), logged_peer_version_error_);
+  // A wrong reference conflicts again with each update, so the warnings become rarer.
+  if (const std::uint64_t count = core.get_time_reference_conflict_count();
+      count > 4 * logged_conflict_count_) {
+    logged_conflict_count_ = count;
+    log_(LogLevel::kWarning,
+         "ignored a time reference of this device or of a peer, because it contradicts the "
+         "measured round trips; check the receivers and their max_error");
+  }
   log_new_error(core.get_transfers().get_storage_error(), logged_storage_error_);
   timer_.set_deadline(std::min(retry_time, core.get_next_timeout()));
 }

@@ -88,6 +88,7 @@ class GuardedCore {
   LogFunction log_;
   std::string logged_pool_error_;
   std::string logged_peer_version_error_;
+  std::uint64_t logged_conflict_count_ = 0;
   std::string logged_storage_error_;
   LinkTable links_;
   EventFilter event_filter_;

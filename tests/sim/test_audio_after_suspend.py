@@ -1,9 +1,6 @@
-"""After a suspend, a call on a path of 75 ms is silent for much longer than one round trip."""
+"""After a suspend, a call on a path of 75 ms is silent for about one round trip."""
 
-import pytest
-from simulator_support import run_scenario
-
-pytestmark = pytest.mark.xfail(reason="sim-9", raises=AssertionError)
+from tests.known_issues.simulator_support import run_scenario
 
 SCENARIO = """
 duration_s = 20
