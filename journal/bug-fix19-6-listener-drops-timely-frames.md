@@ -1,5 +1,7 @@
 # fix19-6: a listener dropped timely frames for 35 s or more
 
+Fixed with the clock of [device-clock.md](device-clock.md). The rest of this entry describes `ClockOffset`, which it replaced.
+
 - **Found by:** the tester of the call fixes (a model).
 - **Symptom:** In a group of 21 whose owner had 500 kbit/s, one or two listeners took nearly every frame for late.
 - **Cause:** While the group opened, both directions of that link had queues at different times. If the reported inbound queue

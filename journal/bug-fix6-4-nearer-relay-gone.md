@@ -1,5 +1,7 @@
 # A call is silent for up to 50 s after the listener's nearest relay crashes (open)
 
+Fixed with the clock of [device-clock.md](device-clock.md). The rest of this entry describes `ClockOffset`, which it replaced.
+
 - **Found by:** the tester of the group fixes (a model).
 - **Symptom:** With servers at 1 and 16 ms, no frame is delivered on a working path of 82 ms. A new call works.
 - **Cause:** Both estimates are the middle of one direction of 52 ms and one of 82, and the bound from the lost relay widens only by drift.

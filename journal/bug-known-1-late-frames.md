@@ -1,5 +1,7 @@
 # Late frames on asymmetric paths and after clock steps (partly fixed)
 
+Overload and queued links are fixed with the clock of [device-clock.md](device-clock.md). The rest of this entry describes `ClockOffset`, which it replaced.
+
 - **Found by:** the simulator and the history tester (a model).
 - **Symptom:** With 120 ms on one uplink, frames were delivered at 125 ms. About one fuzz seed in 3,000 had a late frame, such as
   1411120, 4410445 and 7710117, each after a clock step during an outage.

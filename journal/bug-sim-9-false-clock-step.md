@@ -1,5 +1,7 @@
 # Timely frames were dropped for a clock step that had not happened (partly fixed)
 
+Fixed with the clock of [device-clock.md](device-clock.md). The rest of this entry describes `ClockOffset`, which it replaced.
+
 - **Found by:** the simulation analyst (a model).
 - **Symptom:** Seeds 812549 and 860137: one copy over a faster standby made frames look 38 ms older.
 - **Cause:** Every fall of the lowest delay counted as a step. So did the widening of the bounds by drift, once in 25 s.

@@ -1,5 +1,7 @@
 # Estimating the clock offset
 
+This describes `ClockOffset`, which [device-clock.md](device-clock.md) replaced.
+
 The receiver must never deliver a late frame, and has no synchronized clock. Each inbound packet bounds the offset from above and
 each acknowledged outbound one from below; the bounds widen by 200 ppm. The first design used their middle, less a margin of at
 most 15 ms. An inbound queue in every sample raises that middle by half of the queue, and frames were delivered after up to 156 ms.

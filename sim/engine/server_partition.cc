@@ -125,7 +125,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
   idle_time = std::max(idle_time, now_) + pool_.relay_datagram_cost;
   add_to_bucket(record_.relay_cpu, now_, pool_.relay_datagram_cost);
 
-  if (const Duration max_error = world_.scenario.server_clock_error; max_error != Duration{}) {
+  if (const Duration max_error = get_world().scenario.server_clock_error; max_error != Duration{}) {
     relay_->set_wall_clock(
         read_utc_time(index_, max_error, now_).time_since_epoch() - read_clock().time_since_epoch(), max_error);
   }

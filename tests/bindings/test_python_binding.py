@@ -282,6 +282,17 @@ def test_lookup_gives_a_record_or_a_status(caller, callee):
     assert wait_for_event(caller, events.LookupCompleted).status == Status.NOT_FOUND
 
 
+@pytest.mark.parametrize(
+    ("time_factor", "max_error_s"), [(0, 0.001), (1000, 0.001), (1, 1.001), (1, 1e12)]
+)
+def test_time_reference_out_of_range_is_refused(stopped_pool, time_factor, max_error_s):
+    with roamlink.Endpoint(stopped_pool.add_device("alice").state_directory) as endpoint:
+        endpoint.set_time_reference(time.time(), 0.001)
+        with pytest.raises(roamlink.RoamlinkError, match="years 2020 to 2099") as error:
+            endpoint.set_time_reference(time.time() * time_factor, max_error_s)
+        assert error.value.status == Status.INVALID_ARGUMENT
+
+
 def test_close_wakes_a_waiting_thread(stopped_pool):
     endpoint = roamlink.Endpoint(stopped_pool.add_device("alice").state_directory)
     with ThreadPoolExecutor() as executor:
