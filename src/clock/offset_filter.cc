@@ -141,15 +141,17 @@ void OffsetFilter::Route::update_held_lower(const OffsetRange& trip_bounds,
 
 bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Duration idle_rtt) const {
   if (!estimate_) return false;
-  const Duration midpoint = bounds.get_midpoint();
+  const auto is_likely = [this](const OffsetRange& offsets, Duration tolerance) {
+    return estimate_->likely.overlaps(offsets + OffsetRange{-tolerance, tolerance});
+  };
+  const OffsetRange midpoint{bounds.get_midpoint(), bounds.get_midpoint()};
+  // A slower route may have had a queue in each direction in turn.
+  const bool is_route_credible = &route == &routes_.front() ||
+                          (is_likely(route.idle_offset, kDelayJitter) && !is_likely(midpoint, kRttJitter));
   const bool is_idle =
       idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
-  const Duration max_error = kAsymmetryMargin + kDelayJitter;
-  const OffsetRange supported_range = estimate_->likely + OffsetRange{-max_error, max_error};
-  return !get_credible_range().overlaps(bounds) ||
-         (route.shows_step(bounds) &&
-          (&route == &routes_.front() || supported_range.overlaps(route.idle_offset))) ||
-         (is_idle && !supported_range.overlaps({midpoint, midpoint}));
+  return !get_credible_range().overlaps(bounds) || (route.shows_step(bounds) && is_route_credible) ||
+         (is_idle && !is_likely(midpoint, kAsymmetryMargin + kDelayJitter));
 }
 
 OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,

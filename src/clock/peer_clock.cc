@@ -164,6 +164,7 @@ void PeerClock::record_step() {
   discard_peer_reference();
   report_send_time_ = {Duration::min()};
   distrusts_servers_ = true;
+  idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
 }
 
