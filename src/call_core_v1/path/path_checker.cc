@@ -221,6 +221,8 @@ void PathChecker::advance_search(const PathDemand& demand, TimePoint now) {
       std::exchange(probed_recovery_time_, recovery_time) != recovery_time) {
     if (!demand.needs_path) probe_links(demand.has_voice, now);
     if (demand.is_talking) context_.links.probe_spare_links(now);
+    if (const Path* active = selector_.get_active(); demand.is_talking && active != nullptr)
+      context_.links.poll_link(*active->local, now);
     early_request_time_ = now + generate_jitter(context_.random, kMaxEarlyRequestDelay);
   }
   if (recovery_time == kNever || demand.has_media() || demand.needs_path)
