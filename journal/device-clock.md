@@ -22,7 +22,7 @@ The plan was one offset to "pool time", with `max(lower, min(midpoint, pool_lowe
 - **Ranges per route.** With one range and the lowest RTT of all links, the credit stays that of Wi-Fi after a move to LTE, while drift widens the range to that of LTE.
 - **The wall clock.** It survives a server's reboot, which boot time did not (core4-8).
 
-The estimate of 350 lines was wrong. `src/clock/` has about 1,100. The part for two devices with a common clock is small; most rules serve the cases without one, devices that have
+The estimate of 350 lines was wrong. `src/clock/` has about 1,300, as many as it replaced. The part for two devices with a common clock is small; most rules serve the cases without one, devices that have
 never had an idle round trip, and hidden steps.
 
 ## What each rule gained
