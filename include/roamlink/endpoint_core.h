@@ -72,6 +72,8 @@ class EndpointCore {
   /// suspend. Call it before any other method gets that `now`. Waiting frames are dropped, and both
   /// ends of each connection deliver none until a round trip has measured the new clock offset.
   void handle_clock_discontinuity(TimePoint now);
+  /// States that UTC is within `max_error` of `time` at `now`. See Endpoint::set_time_reference.
+  Result<void> set_time_reference(UtcTime time, Duration max_error, TimePoint now);
   /// Runs due timers and sends everything that earlier input made ready.
   void advance(TimePoint now);
   /// Returns the time of the next required `advance`, or `kNever`. Valid after `advance`.
@@ -118,6 +120,8 @@ class EndpointCore {
   [[nodiscard]] std::string_view get_pool_error() const;
   /// Returns `EndpointStatus::peer_version_error`, in constant time.
   [[nodiscard]] std::string_view get_peer_version_error() const;
+  /// Returns `EndpointStatus::time_reference_conflict_count`, in constant time.
+  [[nodiscard]] std::uint64_t get_time_reference_conflict_count() const;
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
                                                           TimePoint now) const;

@@ -11,6 +11,9 @@ namespace {
 
 // The minimum of IPv4.
 constexpr std::uint16_t kMinMtu = 576;
+// A time outside this range has another origin or unit than Unix time.
+constexpr UtcTime kMinReferenceTime = std::chrono::sys_days(std::chrono::year(2020) / 1 / 1);
+constexpr UtcTime kMaxReferenceTime = std::chrono::sys_days(std::chrono::year(2100) / 1 / 1);
 
 Result<void> validate_link(LinkId id, const LinkConfig& config) {
   const auto& addresses = config.addresses;
@@ -131,6 +134,23 @@ void EndpointCore::handle_datagram(const Route& route, MutableByteView datagram,
 
 void EndpointCore::handle_clock_discontinuity(TimePoint now) {
   implementation_->handle_clock_discontinuity(now);
+}
+
+Result<void> EndpointCore::set_time_reference(UtcTime time, Duration max_error, TimePoint now) {
+  if (time < kMinReferenceTime || time > kMaxReferenceTime || max_error < Duration{} ||
+      max_error > kMaxTimeReferenceError) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("time reference has Unix time {:.3f} s and max_error {} ms: expected a time in "
+                    "the years 2020 to 2099, and a max_error from 0 to {} ms",
+                    to_seconds(time.time_since_epoch()), to_milliseconds(max_error),
+                    to_milliseconds(kMaxTimeReferenceError)));
+  }
+  if (implementation_->get_clock().set_reference(time.time_since_epoch(), max_error, now)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    fmt::format("time reference with Unix time {:.3f} s and max_error {} ms "
+                                "contradicts the round trips to the servers, and is discarded",
+                                to_seconds(time.time_since_epoch()), to_milliseconds(max_error)));
 }
 
 void EndpointCore::advance(TimePoint now) { implementation_->advance(now); }
@@ -302,8 +322,15 @@ std::string_view EndpointCore::get_pool_error() const { return implementation_->
 std::string_view EndpointCore::get_peer_version_error() const {
   return implementation_->get_peer_version_error();
 }
+std::uint64_t EndpointCore::get_time_reference_conflict_count() const {
+  return implementation_->get_clock().get_reference_conflict_count();
+}
+
 EndpointStatus EndpointCore::get_status(TimePoint now) const {
-  return implementation_->get_status(now);
+  EndpointStatus status = implementation_->get_status(now);
+  status.time_reference_error = implementation_->get_clock().get_reference_error(now);
+  status.time_reference_conflict_count = get_time_reference_conflict_count();
+  return status;
 }
 
 std::optional<PeerStatus> EndpointCore::get_peer_status(std::string_view peer,

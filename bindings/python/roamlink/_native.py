@@ -187,6 +187,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
     "add_link": [POINTER(LinkOptions), POINTER(c_uint8)],
     "remove_link": [c_uint8],
     "add_peer_candidate": [c_char_p, c_char_p],
+    "set_time_reference": [c_int64, c_int64],
     "start_lookup": [c_char_p, POINTER(c_uint64)],
     "list_paths": [c_char_p, Visitor, ctypes.py_object],
     "open_call_with_options": [c_char_p, POINTER(CallOptions), POINTER(c_uint64)],
