@@ -120,8 +120,12 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_time = kNever;
 }
 
+bool OffsetFilter::is_confirmed() const {
+  return !routes_.empty() && routes_.front().is_confirmed() && !routes_.front().is_mixed;
+}
+
 OffsetRange OffsetFilter::get_credible_range() const {
-  if (routes_.empty() || !routes_.front().is_confirmed() || routes_.front().is_mixed)
+  if (!is_confirmed())
     return estimate_->proven;
   return estimate_->proven.narrow_to(estimate_->likely + OffsetRange{-kRttJitter, kRttJitter});
 }

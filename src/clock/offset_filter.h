@@ -77,6 +77,8 @@ class OffsetFilter {
   void discard_bounds();
   void set_drift(DriftRange drift) { drift_ = drift; }
 
+  /// Returns whether the deciding route has had the same RTT and offset twice.
+  [[nodiscard]] bool is_confirmed() const;
   /// Returns `std::nullopt` if there are no bounds.
   [[nodiscard]] std::optional<OffsetEstimate> get_estimate(TimePoint now) const;
 

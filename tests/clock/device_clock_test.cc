@@ -68,10 +68,16 @@ TEST(DeviceClockTest, QueueInOneDirectionIsNoSlowerRoute) {
 TEST(DeviceClockTest, DividesAQueueBetweenTheDirections) {
   ServerProbe probe;
   probe.exchange_packets(25ms, 25ms);
-  const LinkDelays delays = probe.exchange_packets(105ms, 55ms);
-  expect_near(delays.asymmetry.max_uplink_excess, 50ms, 1ms);
-  expect_near(delays.min_downlink_queue, 30ms, 1ms);
+  const LinkDelays delays = probe.exchange_packets(105ms, 45ms);
+  expect_near(delays.asymmetry.max_uplink_excess, 60ms, 1ms);
+  expect_near(delays.min_downlink_queue, 20ms, 1ms);
   expect_near(delays.asymmetry.max_downlink_excess, 0ms, 1ms);
+}
+
+TEST(DeviceClockTest, LongQueueOnTheWayBackCancelsNoUplinkQueue) {
+  ServerProbe probe;
+  probe.repeat_exchange(8s, 25ms, 25ms);
+  expect_near(probe.exchange_packets(85ms, 85ms).asymmetry.max_uplink_excess, 60ms, 2ms);
 }
 
 TEST(DeviceClockTest, QueueHasNoKnownDirectionAfterAStepOrASuspend) {

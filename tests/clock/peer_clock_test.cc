@@ -111,6 +111,13 @@ TEST(PeerClockTest, FallOfTheInboundDelayIsNoStep) {
   EXPECT_LT(pair.measure_max_age(20ms), 65ms);
 }
 
+TEST(PeerClockTest, QueueThatChangesItsDirectionOnASlowerRouteIsNoStep) {
+  ClockPair pair;
+  for (int round = 0; round < 3; ++round) pair.exchange_packets(37ms, 37ms);
+  for (int round = 0; round < 3; ++round) pair.exchange_packets(80ms, 52ms, {.route = 1});
+  EXPECT_LT(std::chrono::abs(pair.exchange_packets(52ms, 80ms, {.route = 1})), 2ms);
+}
+
 TEST(PeerClockTest, WorstCaseDriftNeedsNoRoundTrip) {
   ClockPair pair;
   pair.exchange_packets(75ms, 75ms);
