@@ -124,6 +124,11 @@ bool OffsetFilter::is_confirmed() const {
   return !routes_.empty() && routes_.front().is_confirmed() && !routes_.front().is_mixed;
 }
 
+bool OffsetFilter::has_supporting_route() const {
+  return is_confirmed() || (estimate_ && !routes_.empty() &&
+                            routes_.front().min_rtt <= estimate_->proven.get_width() + kRttJitter);
+}
+
 OffsetRange OffsetFilter::get_credible_range() const {
   if (!is_confirmed())
     return estimate_->proven;

@@ -77,8 +77,8 @@ class OffsetFilter {
   void discard_bounds();
   void set_drift(DriftRange drift) { drift_ = drift; }
 
-  /// Returns whether the deciding route has had the same RTT and offset twice.
-  [[nodiscard]] bool is_confirmed() const;
+  /// Returns false if the proven range is narrow only through round trips with opposite queues.
+  [[nodiscard]] bool has_supporting_route() const;
   /// Returns `std::nullopt` if there are no bounds.
   [[nodiscard]] std::optional<OffsetEstimate> get_estimate(TimePoint now) const;
 
@@ -140,6 +140,8 @@ class OffsetFilter {
                                 TimePoint now);
   };
 
+  /// Returns whether the deciding route has had the same RTT and offset twice.
+  [[nodiscard]] bool is_confirmed() const;
   /// Returns the range that no packet contradicts unless a clock has stepped.
   [[nodiscard]] OffsetRange get_credible_range() const;
   [[nodiscard]] bool is_step(const Route& route, const OffsetRange& bounds,

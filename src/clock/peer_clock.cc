@@ -236,8 +236,7 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   const OffsetRange proven = measured.proven.narrow_to(server.proven);
   const bool is_precise = measured.likely.get_width() <= kTolerance.get_width();
   OffsetRange likely = proven.narrow_to(server.likely);
-  // Two round trips with opposite queues leave a narrow range too, so it must have recurred.
-  if (is_precise && (filter_.is_confirmed() || measured.likely.lower <= likely.lower + kAsymmetryMargin))
+  if (is_precise && (filter_.has_supporting_route() || measured.likely.lower <= likely.lower + kAsymmetryMargin))
     likely = likely.narrow_to(measured.likely);
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.

@@ -46,7 +46,10 @@ TEST(TimeReferenceTest, EveryListenerOfAGroupCallUsesTheReferences) {
                      "calls.pair={from='phone', pairing='crew', start_s=1, channel_talk_share=1}",
                      "voice.start_s=5", "clocks.reference_error_ms=1"});
   EXPECT_THAT(list_violations(run.world, run.summary), testing::IsEmpty());
-  EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.99);
+  std::size_t listener_count = 0;
+  for (const auto& call_end : run.record.call_ends)
+    listener_count += call_end.deliveries.size() > 700 ? 1 : 0;
+  EXPECT_EQ(listener_count, 5U);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/time_util.h"
 
 namespace roamlink {
 namespace {
