@@ -101,8 +101,8 @@ class Endpoint {
   /// States that UTC is now within `max_error` of `time`, as from a GNSS receiver. `max_error` must
   /// include the time that the reading took to reach this call. Repeat the call about once per
   /// second: the bound grows by 0.1 ms per second, and a suspend discards it. Between two devices
-  /// with a reference, the deadline is exact on any route. Fails with kInvalidArgument, and discards
-  /// the reference, if it contradicts the round trips to synchronized servers.
+  /// with a reference, the deadline is exact on any route. Fails with kInvalidArgument, and
+  /// discards the reference, if it contradicts the round trips to synchronized servers.
   Result<void> set_time_reference(UtcTime time, Duration max_error);
 
   /// Returns the name in the device's certificate.

@@ -119,9 +119,10 @@ roamlink_status roamlink_remove_link(roamlink_endpoint* endpoint, uint8_t link);
 /* Adds an "IP:PORT" at which `peer` may be reachable. */
 roamlink_status roamlink_add_peer_candidate(roamlink_endpoint* endpoint, const char* peer,
                                             const char* address);
-/* States that UTC is now within `max_error_us` of `unix_time_us`, as from a GNSS receiver. Repeat it
- * about once per second. Between two devices with a reference, the deadline is exact on any route.
- * Fails with ROAMLINK_INVALID_ARGUMENT if the round trips to synchronized servers contradict it. */
+/* States that UTC is now within `max_error_us` of `unix_time_us`, as from a GNSS receiver. Repeat
+ * it about once per second. Between two devices with a reference, the deadline is exact on any
+ * route. Fails with ROAMLINK_INVALID_ARGUMENT if the round trips to synchronized servers contradict
+ * it. */
 roamlink_status roamlink_set_time_reference(roamlink_endpoint* endpoint, int64_t unix_time_us,
                                             int64_t max_error_us);
 /* One ROAMLINK_EVENT_LOOKUP_COMPLETED follows. */

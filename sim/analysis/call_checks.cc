@@ -41,7 +41,7 @@ class CallChecker {
                  Duration::zero()) /
             2;
     const bool has_references =
- has_time_reference(scenario_, call_.source) && has_time_reference(scenario_, call_.target);
+        has_time_reference(scenario_, call_.source) && has_time_reference(scenario_, call_.target);
     for (const DeliveredFrame& frame : history_.get_deliveries()) {
       if (frame.delay <= scenario_.voice.deadline) continue;
       if (frame.delay <= limit && !has_references) {

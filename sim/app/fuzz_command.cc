@@ -127,7 +127,7 @@ void add_fuzz_command(CLI::App& program) {
       "--hidden-clock-steps", arguments->variant.has_hidden_clock_steps,
       "Hides every clock step from its phone, and adds one to a scenario that has none");
   command.add_flag("--time-references", arguments->variant.has_time_references,
- "Gives every phone a time reference, and synchronizes the servers");
+                   "Gives every phone a time reference, and synchronizes the servers");
   command.add_flag("--print-scenario", arguments->prints_scenario,
                    "Prints the scenario of the first seed instead of running it");
   command

@@ -1,8 +1,8 @@
 #include "sim/engine/server_partition.h"
 
+#include "sim/world/utc_clock.h"
 #include "wire/registry_messages.h"
 #include "wire/relay_messages.h"
-#include "sim/world/utc_clock.h"
 
 namespace roamlink::sim {
 namespace {
@@ -127,7 +127,8 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
 
   if (const Duration max_error = get_world().scenario.server_clock_error; max_error != Duration{}) {
     relay_->set_wall_clock(
-        read_utc_time(index_, max_error, now_).time_since_epoch() - read_clock().time_since_epoch(), max_error);
+        read_utc_time(index_, max_error, now_).time_since_epoch() - read_clock().time_since_epoch(),
+        max_error);
   }
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
                           queue_delay);

@@ -42,11 +42,13 @@ void PhoneDriver::set_time(RunTime now) {
 }
 
 void PhoneDriver::update_time_reference() {
-  if (!endpoint_ || now_.time < reference_due_time_ || !has_time_reference(world_.scenario, index_)) return;
+  if (!endpoint_ || now_.time < reference_due_time_ || !has_time_reference(world_.scenario, index_))
+    return;
   reference_due_time_ = now_.time + 1s;
   const Duration max_error = world_.scenario.time_reference_error;
   // Servers refute it after a hidden step, until they have been measured again.
-  std::ignore = endpoint_->set_time_reference(read_utc_time(index_, max_error, now_.time), max_error, now_.local);
+  std::ignore = endpoint_->set_time_reference(read_utc_time(index_, max_error, now_.time),
+                                              max_error, now_.local);
 }
 
 void PhoneDriver::apply_world(RunTime now) {

@@ -145,8 +145,7 @@ roamlink_status roamlink_add_peer_candidate(roamlink_endpoint* endpoint, const c
 roamlink_status roamlink_set_time_reference(roamlink_endpoint* endpoint, int64_t unix_time_us,
                                             int64_t max_error_us) {
   return use_endpoint(endpoint, [&](Endpoint& self) {
-    return self.set_time_reference(UtcTime(to_duration(unix_time_us)),
-                                   to_duration(max_error_us));
+    return self.set_time_reference(UtcTime(to_duration(unix_time_us)), to_duration(max_error_us));
   });
 }
 

@@ -57,11 +57,13 @@ std::optional<LinkDelays> DeviceClock::add_sample(ServerId server_id, std::uint6
     server.update_drift({route, now, bounds.get_midpoint()});
   // A long queue on the way back may be the server's, so it cancels none on the way to a peer.
   const Duration common_queue =
-      std::min(after.likely.lower - bounds.lower, bounds.upper - after.likely.upper) - result.base_delay;
+      std::min(after.likely.lower - bounds.lower, bounds.upper - after.likely.upper) -
+      result.base_delay;
   const auto get_excess = [&](Duration shift) {
     const Duration excess = 2 * shift + (common_queue > 2 * kAsymmetryMargin ? common_queue : 0ms);
     return std::chrono::floor<LinkAsymmetry::Milliseconds>(
-        excess > 2 * kDelayJitter ? std::min<Duration>(excess, LinkAsymmetry::Milliseconds::max()) : 0ms);
+        excess > 2 * kDelayJitter ? std::min<Duration>(excess, LinkAsymmetry::Milliseconds::max())
+                                  : 0ms);
   };
   return LinkDelays{
       .base_rtt = result.is_corrected ? std::optional(2 * result.base_delay) : std::nullopt,

@@ -130,8 +130,7 @@ bool OffsetFilter::has_supporting_route() const {
 }
 
 OffsetRange OffsetFilter::get_credible_range() const {
-  if (!is_confirmed())
-    return estimate_->proven;
+  if (!is_confirmed()) return estimate_->proven;
   return estimate_->proven.narrow_to(estimate_->likely + OffsetRange{-kRttJitter, kRttJitter});
 }
 
@@ -155,11 +154,13 @@ bool OffsetFilter::is_step(const Route& route, const OffsetRange& bounds, Durati
   };
   const OffsetRange midpoint{bounds.get_midpoint(), bounds.get_midpoint()};
   // A slower route may have had a queue in each direction in turn.
-  const bool is_route_credible = &route == &routes_.front() ||
-                          (is_likely(route.idle_offset, kDelayJitter) && !is_likely(midpoint, kRttJitter));
+  const bool is_route_credible =
+      &route == &routes_.front() ||
+      (is_likely(route.idle_offset, kDelayJitter) && !is_likely(midpoint, kRttJitter));
   const bool is_idle =
       idle_rtt != Duration{} && std::chrono::abs(bounds.get_width() - idle_rtt) <= kRttJitter;
-  return !get_credible_range().overlaps(bounds) || (route.shows_step(bounds) && is_route_credible) ||
+  return !get_credible_range().overlaps(bounds) ||
+         (route.shows_step(bounds) && is_route_credible) ||
          (is_idle && !is_likely(midpoint, kAsymmetryMargin + kDelayJitter));
 }
 

@@ -236,7 +236,8 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   const OffsetRange proven = measured.proven.narrow_to(server.proven);
   const bool is_precise = measured.likely.get_width() <= kTolerance.get_width();
   OffsetRange likely = proven.narrow_to(server.likely);
-  if (is_precise && (filter_.has_supporting_route() || measured.likely.lower <= likely.lower + kAsymmetryMargin))
+  if (is_precise &&
+      (filter_.has_supporting_route() || measured.likely.lower <= likely.lower + kAsymmetryMargin))
     likely = likely.narrow_to(measured.likely);
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.

@@ -146,7 +146,8 @@ Result<void> EndpointCore::set_time_reference(UtcTime time, Duration max_error, 
                     to_seconds(time.time_since_epoch()), to_milliseconds(max_error),
                     to_milliseconds(kMaxTimeReferenceError)));
   }
-  if (implementation_->get_clock().set_reference(time.time_since_epoch(), max_error, now)) return {};
+  if (implementation_->get_clock().set_reference(time.time_since_epoch(), max_error, now))
+    return {};
   return make_error(ErrorCode::kInvalidArgument,
                     fmt::format("time reference with Unix time {:.3f} s and max_error {} ms "
                                 "contradicts the round trips to the servers, and is discarded",

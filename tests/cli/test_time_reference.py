@@ -18,7 +18,10 @@ def test_call_between_two_references_has_no_conflict(alice, bob):
     for device in (alice, bob):
         device.start_up("--time-reference", "--max-clock-error=3")
     alice.start_call("bob", "--silent")
-    assert [device.get_status()["time_reference_conflict_count"] for device in (alice, bob)] == [0, 0]
+    assert [device.get_status()["time_reference_conflict_count"] for device in (alice, bob)] == [
+        0,
+        0,
+    ]
 
 
 def test_kernel_supplies_the_bound_or_a_warning_names_the_cause(bob):

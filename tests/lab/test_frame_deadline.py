@@ -50,7 +50,6 @@ def test_call_ignores_a_reference_that_contradicts_its_round_trips(lab, fleet, r
     assert len(start_asymmetric_call(lab, fleet, 5, reference_error_s).get_events("received")) > 100
 
 
-
 def test_no_frame_is_late_after_a_move(lab, fleet):
     """Frames take about 120 ms on both queued downlinks, whose base delays differ."""
     networks = [lab.add_lte(), lab.add_lte(profile=replace(LTE, delay_ms=12))]

@@ -22,14 +22,19 @@ FrameCounts count_frames(const Overrides& overrides) {
 
 /// Phone 0 has an uplink of `uplink_ms` and a downlink of 5 ms, and phone 1 has 5 ms each way.
 Overrides make_asymmetric_overrides(int uplink_ms, const std::string& clocks) {
-  return {"populations.phone={count=1, links=['lte']}", "populations.peer={count=1, links=['wifi']}",
+  return {"populations.phone={count=1, links=['lte']}",
+          "populations.peer={count=1, links=['wifi']}",
           "calls.pair={from='phone', to='peer', count=1, start_s=1}",
-          fmt::format("links.lte={{delay_ms=5, uplink_extra_delay_ms={}}}", uplink_ms - 5), "clocks=" + clocks};
+          fmt::format("links.lte={{delay_ms=5, uplink_extra_delay_ms={}}}", uplink_ms - 5),
+          "clocks=" + clocks};
 }
 
 TEST(TimeReferenceTest, DeadlineIsExactOnAnAsymmetricRouteOnlyWithReferencesAtBothEnds) {
   EXPECT_EQ(count_frames(make_asymmetric_overrides(115, "{reference_error_ms=1}")).late_count, 0U);
-  EXPECT_GT(count_frames(make_asymmetric_overrides(115, "{reference_error_ms=1, reference_share=0.5}")).late_count, 0U);
+  EXPECT_GT(
+      count_frames(make_asymmetric_overrides(115, "{reference_error_ms=1, reference_share=0.5}"))
+          .late_count,
+      0U);
 }
 
 TEST(TimeReferenceTest, PathOf100MsCarriesACallOnlyWithReferences) {
@@ -42,7 +47,8 @@ TEST(TimeReferenceTest, PathOf100MsCarriesACallOnlyWithReferences) {
 }
 
 TEST(TimeReferenceTest, EveryListenerOfAGroupCallUsesTheReferences) {
-  const TestRun run({"populations.phone={count=6, crew_size=6, links=['lte']}", "links.lte.delay_ms=48",
+  const TestRun run({"populations.phone={count=6, crew_size=6, links=['lte']}",
+                     "links.lte.delay_ms=48",
                      "calls.pair={from='phone', pairing='crew', start_s=1, channel_talk_share=1}",
                      "voice.start_s=5", "clocks.reference_error_ms=1"});
   EXPECT_THAT(list_violations(run.world, run.summary), testing::IsEmpty());

@@ -349,7 +349,9 @@ class Endpoint:
         on any route.
         """
         library.roamlink_set_time_reference(
-            self._handle, _native.to_microseconds("unix_time_s", unix_time_s), _native.to_microseconds("max_error_s", max_error_s)
+            self._handle,
+            _native.to_microseconds("unix_time_s", unix_time_s),
+            _native.to_microseconds("max_error_s", max_error_s),
         )
 
     def _create_id(self, function: Callable[..., object], *arguments: object) -> int:

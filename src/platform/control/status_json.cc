@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+
 #include "base/time_util.h"
 
 namespace roamlink {
@@ -95,26 +96,27 @@ double round_to_milliseconds(Duration duration) {
 Json describe_endpoint(const EndpointStatus& status, std::span<const TransferStatus> transfers,
                        const CallStatsGetter& get_call_stats) {
   const DropCounters& drops = status.dropped_datagrams;
-  return {{"name", status.name},
-          {"links", describe_all(status.links, describe_link)},
-          {"peers", describe_all(status.peers,
-                                 [&](const PeerStatus& peer) {
-                                   return describe_peer(peer, get_call_stats);
+  return {
+      {"name", status.name},
+      {"links", describe_all(status.links, describe_link)},
+      {"peers",
+       describe_all(status.peers,
+                    [&](const PeerStatus& peer) { return describe_peer(peer, get_call_stats); })},
+      {"transfers", describe_all(transfers,
+                                 [&](const TransferStatus& transfer) {
+                                   return describe_transfer(transfer, status.links);
                                  })},
-          {"transfers", describe_all(transfers,
-                                     [&](const TransferStatus& transfer) {
-                                       return describe_transfer(transfer, status.links);
-                                     })},
-          {"pool_error", status.pool_error.empty() ? Json() : Json(status.pool_error)},
-          {"peer_version_error",
-           status.peer_version_error.empty() ? Json() : Json(status.peer_version_error)},
-          {"time_reference_error_ms", status.time_reference_error ? Json(to_milliseconds(*status.time_reference_error)) : Json()},
-          {"time_reference_conflict_count", status.time_reference_conflict_count},
-          {"dropped_datagrams",
-           {{"malformed", drops.malformed_count},
-            {"unauthenticated", drops.unauthenticated_count},
-            {"replayed", drops.replayed_count},
-            {"rate_limited", drops.rate_limited_count}}}};
+      {"pool_error", status.pool_error.empty() ? Json() : Json(status.pool_error)},
+      {"peer_version_error",
+       status.peer_version_error.empty() ? Json() : Json(status.peer_version_error)},
+      {"time_reference_error_ms",
+       status.time_reference_error ? Json(to_milliseconds(*status.time_reference_error)) : Json()},
+      {"time_reference_conflict_count", status.time_reference_conflict_count},
+      {"dropped_datagrams",
+       {{"malformed", drops.malformed_count},
+        {"unauthenticated", drops.unauthenticated_count},
+        {"replayed", drops.replayed_count},
+        {"rate_limited", drops.rate_limited_count}}}};
 }
 
 Json describe_peer_record(std::string_view peer, const PeerRecord& record) {
