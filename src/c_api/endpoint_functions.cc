@@ -145,7 +145,11 @@ roamlink_status roamlink_add_peer_candidate(roamlink_endpoint* endpoint, const c
 roamlink_status roamlink_set_time_reference(roamlink_endpoint* endpoint, int64_t unix_time_us,
                                             int64_t max_error_us) {
   return use_endpoint(endpoint, [&](Endpoint& self) {
-    return self.set_time_reference(UtcTime(to_duration(unix_time_us)), to_duration(max_error_us));
+    // `to_duration` would saturate at a valid time.
+    constexpr int64_t kMaxMicroseconds = Duration::max() / std::chrono::microseconds(1);
+    const std::chrono::microseconds time(
+        std::clamp(unix_time_us, -kMaxMicroseconds, kMaxMicroseconds));
+    return self.set_time_reference(UtcTime(time), to_duration(max_error_us));
   });
 }
 
