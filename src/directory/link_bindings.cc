@@ -329,10 +329,8 @@ void LinkBindings::refresh_bindings(TimePoint now) {
 
 void LinkBindings::handle_link_return(TimePoint now) {
   refresh_bindings(now);
-  const auto slot = std::ranges::find_if(slots_, [&](const Slot& each) {
-    return each.state.get_last_request().send_time == now && each.state.was_answered() &&
-           !pool_.find_relay(each.binding.server)->has_failed;
-  });
+  const auto slot = std::ranges::find_if(
+      slots_, [&](const Slot& each) { return each.state.get_last_request().send_time == now; });
   if (slot != slots_.end()) slot->state.set_hedge_time(now + get_hedge_delay(slot->state));
 }
 
