@@ -18,6 +18,10 @@ constexpr Duration kPairRefusalDuration = 500ms;
 // While the link has room for more than the minimum, pairs leave slack for a delay to recur this
 // late.
 constexpr Duration kDelaySpikeMemory = 10s;
+// A pair takes this much longer than a check on the thinnest link that has room for single frames.
+constexpr Duration kMaxPairTransmissionTime = 25ms;
+// The gradient of a queue needs about this long.
+constexpr Duration kMinLevelDuration = 100ms;
 // On a link that limits voice, a needless recovery costs more than a slightly later one.
 constexpr Duration kFullLinkTimeoutMargin = 60ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
@@ -29,6 +33,16 @@ constexpr std::uint32_t kInfeasibleFrameLimit = 25;
 constexpr std::uint32_t kRejectedFrameLimit = 100;
 // The suggested deadline leaves one frame interval beyond what the path needs.
 constexpr Duration kSuggestedDeadlineMargin = 20ms;
+
+/// Returns whether the queue delay of `path` is short and level, as the transmission of a pair on
+/// a thin link makes it. After a move, it is more likely the traffic of other phones.
+bool has_only_transmission_delay(const Path& path, TimePoint now) {
+  const DelayEstimator& estimate = path.estimate;
+  return !estimate.is_queue_growing() && !estimate.is_queue_draining() &&
+         estimate.get_queue_delay() < kMaxPairTransmissionTime &&
+         estimate.get_queue_duration() > kMinLevelDuration &&
+         now >= path.budget.get_settled_time() && now >= path.local->budget.get_settled_time();
+}
 
 /// Returns whether `path` uses a link over which the peer's frames are overdue.
 bool shares_overdue_link(const Path& path, const FrameSender::PeerActivity& peer) {
@@ -50,6 +64,14 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
   // not count, because its queue may be in the other direction.
   if (payload.feedback->lacks_pair_slack && active != nullptr && !active->estimate.has_queue())
     pair_refusal_time_ = now;
+  if (active != nullptr && active->estimate.has_queue()) {
+    if (payload.feedback->lacks_pair_slack && has_only_transmission_delay(*active, now)) {
+      pair_refusal_time_ = now + kDelaySpikeMemory;
+    } else if (active->estimate.get_queue_delay() >= kMaxPairTransmissionTime &&
+               pair_refusal_time_ > now) {
+      pair_refusal_time_ = kDistantPast;
+    }
+  }
   const std::optional<ReceptionReport>& report = payload.feedback->reception;
   if (CallState* call = report ? calls_.find_call(report->call) : nullptr)
     call->stats.peer_on_time_frame_count += call->rate.handle_report(call->id, *report, events_);

@@ -98,6 +98,7 @@ class FrameSender {
   SentPacketLog sent_packets_;
   Duration reported_margin_{};  ///< The latest `Feedback::deadline_margin`.
   /// Of the last `Feedback::lacks_pair_slack`, and of the last one that no queue explained.
+  /// The second is in the future while pairs are refused for their own transmission time.
   TimePoint slack_report_time_ = kDistantPast;
   TimePoint pair_refusal_time_ = kDistantPast;
   std::uint32_t limited_copy_count_ = 0;
