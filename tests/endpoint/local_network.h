@@ -84,6 +84,7 @@ class LocalNetwork {
   /// From now on, phones reach the servers and no longer each other. The way to a server takes no
   /// time.
   void start_pool();
+  [[nodiscard]] LocalPool& get_pool() { return pool_.value(); }
   /// Without a pool, only phones that are added later get the pool map that revokes `phone`.
   void revoke_phone(const Phone& phone);
   /// Adds or replaces the phone's link on the segment `link`.
