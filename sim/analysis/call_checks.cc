@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <utility>
 
 #include "sim/analysis/call_conditions.h"
 #include "sim/world/gateway_reachability.h"
@@ -16,7 +17,7 @@ constexpr Duration kMinPathReturn = 2s;
 constexpr Duration kMaxExactAsymmetry = 30ms;
 /// A challenge or its response over IPv4. They are the smallest packets that measure the offset.
 constexpr std::size_t kCheckPacketSize = 91;
-/// A delay that rises up to this long before a clock step rises at the same time.
+/// A delay that rises up to this long before or after a clock step rises at the same time.
 constexpr Duration kSimultaneousFaultSpread = 500ms;
 constexpr std::size_t kMinLivenessFrameCount = 50;
 /// The share of lost frames at which a call is stuck, with and without `checks_resume`.
@@ -60,22 +61,41 @@ class CallChecker {
   }
 
   /// Returns whether a hidden clock step explains the lateness of `frame`, and the delay has been
-  /// higher by as much since that step, except in the last second.
+  /// higher by as much from that step until the last second.
   [[nodiscard]] bool is_step_masked(const DeliveredFrame& frame) const {
     const RunTime time = history_.get_delivery_time(frame);
+    const Duration lateness = frame.delay - scenario_.voice.deadline;
     return std::ranges::any_of(conditions_.list_clock_steps({{}, time}), [&](const auto& step) {
-      const PathList& paths =
+      const PathList& earlier_paths =
           history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
-      if (!step.is_hidden || frame.delay - scenario_.voice.deadline > step.size) return false;
-      Duration masking_delay = scenario_.voice.deadline;
-      for (const TruePath& path : paths)
-        masking_delay = std::min(masking_delay, path.delay + step.size);
-      return std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& other) {
-        const RunTime delivery_time = history_.get_delivery_time(other);
-        return delivery_time - other.delay > step.time && delivery_time < time - 1s &&
-               other.delay < masking_delay;
-      });
+      if (!step.is_hidden || lateness > step.size || earlier_paths.empty()) return false;
+      const Duration masking_delay =
+          std::ranges::min(earlier_paths, {}, &TruePath::delay).delay + lateness;
+      const RunTime start_time = step.time + kSimultaneousFaultSpread;
+      const Interval interval{start_time, std::max(time - 1s, start_time + kFrameInterval)};
+      return has_base_delay(interval, masking_delay) || has_frame_delay(interval, masking_delay);
     });
+  }
+
+  /// Returns whether no path had a base delay below `min_delay` in `interval`.
+  [[nodiscard]] bool has_base_delay(const Interval& interval, Duration min_delay) const {
+    const auto is_faster = [&](const TruePath& path) { return path.delay < min_delay; };
+    return std::ranges::none_of(history_.get_periods(), [&](const PathPeriod& period) {
+      return period.interval.overlaps(interval) && std::ranges::any_of(period.paths, is_faster);
+    });
+  }
+
+  /// Returns whether the stream talked throughout `interval`, and none of those frames took less
+  /// than `min_delay`. That shows a queue, which a silence does not.
+  [[nodiscard]] bool has_frame_delay(const Interval& interval, Duration min_delay) const {
+    const std::size_t first_frame = history_.find_frame(interval.start);
+    const std::size_t end_frame = history_.find_frame(interval.end);
+    return std::cmp_greater_equal(end_frame - first_frame,
+                                  (interval.end - interval.start) / kFrameInterval) &&
+           std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& frame) {
+             return frame.index >= first_frame && frame.index < end_frame &&
+                    frame.delay < min_delay;
+           });
   }
 
   /// A new connection id on the wire shows a new handshake.

@@ -236,19 +236,30 @@ TEST(CheckerTest, P2CountsTransmissionTimeAsAsymmetry) {
 }
 
 TEST(CheckerTest, P2ExemptsALaterFrameOnlyWhileAnEqualRiseOfTheDelayMasksAHiddenStep) {
-  const World world = build_pair_world(
-      {make_fault("b", "clock_step", "start_s=6, duration_s=0.1, is_hidden=true")});
   TestRun run(Overrides{});
   auto& deliveries = run.record.call_ends[1].deliveries;
-  // Frames have had their usual delay since the step.
-  deliveries.back().delay = 150ms;
-  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 1U);
-  // No frame has arrived since the step.
+  const auto count_late_frames = [&](const std::string& rise_times,
+                                     std::chrono::milliseconds delay) {
+    const World world = build_pair_world(
+        {make_fault("b", "clock_step", "start_s=6, duration_s=0.1, is_hidden=true"),
+         "links.slow={like='lte', delay_ms=150}",
+         make_fault("c", "link_change", "profile='slow', " + rise_times)});
+    deliveries.back().delay = delay;
+    return count_violations(world, run.record, Check::kLateFrame);
+  };
+  EXPECT_EQ(count_late_frames("start_s=6", 150ms), 0U);
+  EXPECT_EQ(count_late_frames("start_s=6", 211ms), 1U) << "the step explains only 100 ms";
+  EXPECT_EQ(count_late_frames("start_s=8", 150ms), 1U) << "the delay rose later";
+  EXPECT_EQ(count_late_frames("start_s=6, duration_s=5", 150ms), 1U) << "the delay fell again";
+
+  // Frames that do not arrive show a queue.
   deliveries.erase(deliveries.begin() + 100, deliveries.end() - 1);
-  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 0U);
-  // The step explains only 100 ms.
-  deliveries.back().delay = 211ms;
-  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 1U);
+  EXPECT_EQ(count_late_frames("start_s=30", 150ms), 0U);
+  // A silence shows none.
+  auto& submit_times = run.record.call_ends[0].submit_times;
+  submit_times.erase(submit_times.begin() + 100, submit_times.begin() + deliveries.back().index);
+  deliveries.back().index = 100;
+  EXPECT_EQ(count_late_frames("start_s=30", 150ms), 1U);
 }
 
 TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
