@@ -25,7 +25,9 @@ class LocalPool {
   bool handle_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes payload,
                        TimePoint now);
   void set_pool_map(const std::shared_ptr<const PoolMap>& pool_map, TimePoint now);
-  [[nodiscard]] RelayServer& get_relay(std::size_t index) { return servers_.at(index).relay.value(); }
+  [[nodiscard]] RelayServer& get_relay(std::size_t index) {
+    return servers_.at(index).relay.value();
+  }
   /// Returns the next timeout.
   TimePoint advance(TimePoint now);
 
