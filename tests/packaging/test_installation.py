@@ -66,7 +66,7 @@ def check_calls(prefix, pool):
     near, far = pool.create_bridge(), pool.create_bridge()
     inbox = pool.directory / "inbox"
     up_options = [f"--state-dir={devices}/bob", f"--receive-dir={inbox}", "--json", far.option]
-    up = pool.start_process(roamlink, "up", *up_options)
+    up = pool.start_process(roamlink, "up", "--allow-caller=alice,carol", *up_options)
     up.wait_for_event("registered")
 
     call = pool.start_process(
