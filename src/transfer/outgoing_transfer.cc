@@ -115,6 +115,13 @@ void OutgoingTransfer::handle_inspection(const Inspection& inspection, TimePoint
   save_record(now);
 }
 
+TransferRecord OutgoingTransfer::make_durable_record() const {
+  TransferRecord record = record_;
+  // A start raises the event of a completed record at once, so it must repeat the comparison.
+  record.is_resubmitted |= stage_ == Stage::kComparing;
+  return record;
+}
+
 void OutgoingTransfer::save_record(TimePoint now) {
   if (has_ended_ || (is_inspecting() && !record_.is_inspected)) return;
   if (!is_inspecting()) committer_.hold_token(std::exchange(sync_token_, nullptr));
@@ -124,7 +131,7 @@ void OutgoingTransfer::save_record(TimePoint now) {
     request_advance();
     return result ? handle_commit(previous, time) : handle_commit_error(result.error(), time);
   };
-  if (!committer_.commit_record(record_, callback, now)) return;
+  if (!committer_.commit_record(make_durable_record(), callback, now)) return;
   if (std::exchange(is_completion_due_, false)) raise_completed_event();
   if (stage_ != Stage::kPreparing || is_inspecting()) return;
   // Only the receiver knows whether it still has a completed transfer; it may be a new device.
@@ -165,7 +172,7 @@ void OutgoingTransfer::store_at_shutdown(TimePoint now) {
       record = inspect_record(file_system, record, /*is_submission=*/true).record;
     };
   }
-  committer_.commit_at_shutdown(record_, std::move(prepare), now);
+  committer_.commit_at_shutdown(make_durable_record(), std::move(prepare), now);
 }
 
 Result<std::size_t> OutgoingTransfer::write_stream(std::uint64_t offset, ByteView data,

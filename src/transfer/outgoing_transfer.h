@@ -118,6 +118,8 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool is_inspecting() const { return running_inspection_ != InspectionKind::kNone; }
   void request_inspection(InspectionKind kind, TimePoint now);
   void handle_inspection(const Inspection& inspection, TimePoint now);
+  /// Returns the record from which the next start continues.
+  [[nodiscard]] TransferRecord make_durable_record() const;
   /// Starts a commit if one is due. Otherwise continues with what awaited the commits.
   void save_record(TimePoint now);
   void handle_commit(const std::optional<TransferRecord>& previous, TimePoint now);

@@ -167,7 +167,12 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
       verifier.get_name() == ready_name
           ? Result<void>()
           : create_intent_marker(*staging_directory_, record_.id).and_then([&] {
-              return verifier.rename_file(ready_name);
+              Result<void> renamed = verifier.rename_file(ready_name);
+              if (renamed || renamed.error().code != ErrorCode::kAlreadyExists) return renamed;
+              // A crash has left that file, and the record that knew it is lost.
+              return staging_directory_->remove_file(ready_name).and_then([&] {
+                return verifier.rename_file(ready_name);
+              });
             });
   return prepared.and_then([&] { return staging_directory_->sync(); })
       .and_then([&] {

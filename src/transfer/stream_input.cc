@@ -37,7 +37,11 @@ void StreamInput::append_pending_bytes(const TransferRecord& record, AppendCallb
        data = std::exchange(pending_, {})](FileSystem& file_system) {
         return writer->append(file_system, stored, data)
             .map([&](const ContentHash& /*hash*/) { return writer->get_digest(); })
-            .map_error(to_source_error);
+            .map_error([](const Error& error) {
+              TransferError converted = to_source_error(error);
+              converted.is_record_unwritable = error.code == ErrorCode::kLimitExceeded;
+              return converted;
+            });
       },
       [this, stored_size = record.size, path = record.path, callback = std::move(callback)](
           const TransferResult<PrefixDigest>& result, TimePoint time) {

@@ -125,6 +125,7 @@ Result<void> TransferDatabase::open_connection(FileSystem& file_system) {
       .and_then([&] { return read_file_id(file_system, path_); })
       .map([&](auto file_id) {
         file_id_ = file_id;
+        log_file_id_ = read_file_id(file_system, path_ + kLogSuffix).value_or(FileId());
         connection_ = std::move(*opened);
       });
 }
@@ -141,6 +142,15 @@ Result<void> TransferDatabase::create_database(FileSystem& file_system, StoreRow
 }
 
 Result<void> TransferDatabase::rebuild_database(FileSystem& file_system, const Error& cause) {
+  Result<void> result = try_rebuild(file_system, cause);
+  while (has_error(result, ErrorCode::kLimitExceeded) &&
+         release_reserved_space(file_system, directory_, ChangePriority::kUpdate)) {
+    result = try_rebuild(file_system, cause);
+  }
+  return result;
+}
+
+Result<void> TransferDatabase::try_rebuild(FileSystem& file_system, const Error& cause) {
   connection_.reset();
   const std::string copy_path = path_ + ".damaged";
   Result<StoreRows> rows = SqliteConnection::open(file_system, path_).and_then([](auto connection) {
@@ -219,7 +229,12 @@ CommitResult TransferDatabase::try_commit(FileSystem& file_system,
 }
 
 void TransferDatabase::close_if_moved(FileSystem& file_system) {
-  if (connection_ && read_file_id(file_system, path_) != file_id_) connection_.reset();
+  if (!connection_) return;
+  if (read_file_id(file_system, path_) == file_id_) {
+    if (read_file_id(file_system, path_ + kLogSuffix) == log_file_id_) return;
+    write_checkpoint();  // The connection still reads the log that has left its path.
+  }
+  connection_.reset();
 }
 
 void TransferDatabase::write_checkpoint() {

@@ -26,23 +26,29 @@ class TransferDatabase {
   CommitResult commit_changes(FileSystem& file_system, std::span<const StoreChange* const> changes);
   /// Empties the write-ahead log, in which a damaged byte loses all later commits.
   void write_checkpoint();
-  /// Closes a database that is no longer at its path, so that the next commit uses that path.
+  /// Closes the database if it or its log has left its path, so that the next commit uses that path.
   void close_if_moved(FileSystem& file_system);
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
   /// Returns a message about the latest rebuild, once, or an empty string.
   std::string take_damage_report() { return std::exchange(damage_report_, {}); }
 
  private:
+  /// A device and an inode.
+  using FileId = std::pair<std::uint64_t, std::uint64_t>;
+
   Result<void> open_connection(FileSystem& file_system);
   /// Atomically replaces the database, if any. Precondition: its write-ahead log is not needed.
   Result<void> create_database(FileSystem& file_system, StoreRows rows);
+  /// On a full disk, consumes the space reserve.
   Result<void> rebuild_database(FileSystem& file_system, const Error& cause);
+  Result<void> try_rebuild(FileSystem& file_system, const Error& cause);
   CommitResult try_commit(FileSystem& file_system, std::span<const StoreChange* const> changes);
 
   std::string directory_;
   std::string path_;
   std::unique_ptr<SqliteConnection> connection_;
-  std::pair<std::uint64_t, std::uint64_t> file_id_;  ///< The device and the inode of the open file.
+  FileId file_id_;      ///< Of the open database.
+  FileId log_file_id_;  ///< Of its write-ahead log.
   std::string damage_report_;
 };
 

@@ -70,6 +70,32 @@ def test_forked_child_does_not_hold_the_lock(alice, ending):
     wait_until(lambda: application.get_events("reopened"), "the second Endpoint")
 
 
+def test_forked_child_opens_an_endpoint_while_the_parent_commits(stopped_pool):
+    child_directory = stopped_pool.add_device("bob").state_directory
+    application = start_application(
+        stopped_pool.add_device("alice"),
+        f"""
+        import signal, threading
+        endpoint = roamlink.Endpoint(discovers_links=False)
+        def submit_files():
+            while True:
+                for index in range(1000):
+                    endpoint.send_file("carol", sys.executable, str(index))
+                endpoint.sync_transfers()
+        threading.Thread(target=submit_files, daemon=True).start()
+        for _ in range(200):
+            if os.fork() == 0:
+                signal.alarm(20)
+                roamlink.Endpoint({str(child_directory)!r}, discovers_links=False).close()
+                os._exit(0)
+            if os.wait()[1] != 0:
+                os._exit(1)
+        os._exit(0)
+        """,
+    )
+    assert application.wait_for_exit(120) == 0
+
+
 def test_forked_child_holds_no_socket(alice, bob):
     bob.start_up()
     application = start_application(

@@ -293,6 +293,20 @@ INSTANTIATE_TEST_SUITE_P(EachState, LegacyRenameTest,
                          testing::Values(LegacyNames::kPartial, LegacyNames::kFinal,
                                          LegacyNames::kMoved, LegacyNames::kLost));
 
+TEST(LostDatabaseTest, HiddenFilesOfACrashAtEveryOperationFailNoTransfer) {
+  for (std::uint64_t operation_index = 0; !testing::Test::HasFailure(); ++operation_index) {
+    SCOPED_TRACE(operation_index);
+    ReceiverWorld world;
+    world.create_and_send("map", 1000);
+    if (!world.crash_receiver(operation_index)) break;
+    world.move_directory("/state/transfers", "/lost");
+    world.bob.start();
+    EXPECT_TRUE(world.wait_for_completion());
+    EXPECT_TRUE(world.has_received("map", 1000));
+    EXPECT_THAT(list_failures(world.alice), IsEmpty());
+  }
+}
+
 TEST(NonAtomicRenameTest, PowerLossAtEveryOperationLosesNoFile) {
   std::size_t loss_count = 0;
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {

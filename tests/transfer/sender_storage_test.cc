@@ -1038,6 +1038,21 @@ class SourceComparisonTest : public TransferFixture {
     ASSERT_TRUE(network.run_until([&] { return alice.get_disk().get_read_size() > end_size; }, 2s));
   }
 
+  /// The edit keeps the size and the modification time.
+  void edit_and_wait_for_comparison() {
+    alice.get_disk().put_file("/outbox/map", SparseContent(kSize + 1, kSize));
+    alice.get_disk().set_modification_stamp("/outbox/map", 1);
+    submit_and_wait_for_comparison();
+  }
+
+  void expect_changed_source_after_start() {
+    ASSERT_THAT(list_failures(alice), IsEmpty());
+    alice.start();
+    network.run_for(10s);
+    EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
+    EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+  }
+
   void replace_and_submit(std::uint64_t modification_stamp) {
     alice.get_disk().put_file("/outbox/map.new", SparseContent(kSize + 1, kSize));
     ASSERT_THAT(alice.get_disk().replace_file("/outbox/map.new", "/outbox/map"), IsOk());
@@ -1070,6 +1085,18 @@ TEST_F(SourceComparisonTest, DetectsAnEditWithTheSameMetadataDuringTheRepetition
   replace_and_submit(/*modification_stamp=*/1);
   EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
+}
+
+TEST_F(SourceComparisonTest, ComparisonIsRepeatedAfterAKill) {
+  edit_and_wait_for_comparison();
+  alice.kill();
+  expect_changed_source_after_start();
+}
+
+TEST_F(SourceComparisonTest, ComparisonIsRepeatedAfterAClose) {
+  edit_and_wait_for_comparison();
+  alice.close();
+  expect_changed_source_after_start();
 }
 
 TEST_F(SourceComparisonTest, FrequentSubmissionsReadTheSourceAtMostTwice) {

@@ -5,6 +5,7 @@
 #include "platform/transfer_storage/posix_file_system.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
+#include "transfer/space_reserve.h"
 #include "transfer/stored_rows.h"
 
 namespace roamlink::test {
@@ -173,6 +174,31 @@ TEST(TransferStoreTest, TruncatedDatabaseKeepsTheRowsOfItsRemainingPages) {
   TransferStore store(kRecordDirectory);
   EXPECT_GE(store.load_rows(disk)->records.size(), 170);
   EXPECT_THAT(store.get_damage_report(), HasSubstr("damaged"));
+}
+
+TEST(TransferStoreTest, DamagedDatabaseOnAFullDiskIsRebuiltInTheReserve) {
+  constexpr std::uint64_t kCapacity = 8 << 20;
+  VirtualFileSystem disk;
+  disk.set_capacity(kCapacity);
+  create_database(disk, 200);
+  fill_space_reserve(disk, kRecordDirectory);
+  ASSERT_THAT(write_durably(disk, kDatabasePath, 10'240, Bytes(1024, 0x55)), IsOk());
+  disk.set_capacity(kCapacity - disk.get_free_bytes("/").value());
+  TransferStore store(kRecordDirectory);
+  const Result<StoreRows> rows = store.load_rows(disk);
+  ASSERT_THAT(rows, IsOk());
+  EXPECT_GE(rows->records.size(), 170);
+  EXPECT_THAT(store.get_damage_report(), HasSubstr("damaged"));
+}
+
+TEST(TransferStoreTest, DeletionOfTheLogOfAnOpenDatabaseLosesNoCommit) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system;
+  TransferStore store(directory.get_path());
+  ASSERT_THAT(store.commit_change(file_system, make_insertion(50)), IsOk());
+  ASSERT_TRUE(std::filesystem::remove(directory.get_path() / "transfers.db-wal"));
+  ASSERT_THAT(store.commit_change(file_system, {.rows = {.records = {{make_record(50)}}}}), IsOk());
+  EXPECT_EQ(TransferStore(directory.get_path()).load_rows(file_system)->records.size(), 51);
 }
 
 TEST(TransferStoreTest, ReadErrorIsNoDamage) {

@@ -1,8 +1,10 @@
 #include "roamlink/threaded_transfer_storage.h"
 
 #include <pthread.h>
+#include <sqlite3.h>
 
 #include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <csignal>
 #include <map>
@@ -29,10 +31,31 @@ void block_signals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+/// SQLite's process-wide mutexes, in the order in which it nests them. It holds none during I/O.
+constexpr std::array kSqliteMutexIds{SQLITE_MUTEX_STATIC_PRNG, SQLITE_MUTEX_STATIC_MAIN,
+                                     SQLITE_MUTEX_STATIC_LRU, SQLITE_MUTEX_STATIC_PMEM,
+                                     SQLITE_MUTEX_STATIC_MEM};
+
+/// A child of fork() has no worker that could unlock a mutex, and may open its own Endpoint.
+void lock_sqlite_during_fork() {
+  static std::once_flag registration;
+  std::call_once(registration, [] {
+    if (sqlite3_initialize() != SQLITE_OK) return;
+    constexpr auto kLockMutexes = [] {
+      for (const int id : kSqliteMutexIds) sqlite3_mutex_enter(sqlite3_mutex_alloc(id));
+    };
+    constexpr auto kUnlockMutexes = [] {
+      for (const int id : kSqliteMutexIds) sqlite3_mutex_leave(sqlite3_mutex_alloc(id));
+    };
+    pthread_atfork(kLockMutexes, kUnlockMutexes, kUnlockMutexes);
+  });
+}
+
 class ThreadedTransferStorage final : public TransferStorage {
  public:
   explicit ThreadedTransferStorage(std::function<void()> wake_driver)
       : wake_driver_(std::move(wake_driver)) {
+    lock_sqlite_during_fork();
     start_worker();
   }
 
