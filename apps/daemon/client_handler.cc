@@ -55,6 +55,7 @@ Result<void> ClientHandler::execute_other_request(const std::string& command, co
       {"send_file", &ClientHandler::send_file},
       {"sync_transfers", &ClientHandler::sync_transfers},
       {"confirm_transfer", &ClientHandler::confirm_transfer},
+      {"confirm_failure", &ClientHandler::confirm_failure},
       {"confirm_sent_files", &ClientHandler::confirm_sent_files},
       {"cancel_transfer", &ClientHandler::cancel_transfer}};
   const auto method = kMethods.find(command);
@@ -127,6 +128,16 @@ void ClientHandler::reply_after_sync(std::function<Result<void>(const Result<voi
 Result<void> ClientHandler::confirm_transfer(const Json& request) {
   (void)find_transfer(context_.endpoint, request).and_then(&Transfer::confirm);
   return {};
+}
+
+Result<void> ClientHandler::confirm_failure(const Json& request) {
+  const std::optional<TransferId> id = parse_transfer_id(request.at("id").get<std::string>());
+  const std::string message = request.at("message");
+  return EndpointDriver::get_driver(context_.endpoint)
+      .get_core()
+      .update_core([&](EndpointCore& core, TimePoint /*now*/) {
+        if (id) core.get_transfers().confirm_failure(*id, message);
+      });
 }
 
 Result<void> ClientHandler::confirm_sent_files(const Json& /*request*/) {

@@ -36,6 +36,7 @@ class ClientHandler final : public InspectionHandler {
   /// Replies with the result of `check`, which gets that of a sync of the transfers.
   void reply_after_sync(std::function<Result<void>(const Result<void>&)> check);
   Result<void> confirm_transfer(const Json& request);
+  Result<void> confirm_failure(const Json& request);
   Result<void> confirm_sent_files(const Json& request);
   Result<void> cancel_transfer(const Json& request);
 

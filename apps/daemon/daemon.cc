@@ -112,8 +112,13 @@ Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
       calls_(context_, options_, std::move(permanent_media),
              std::bind_front(&Daemon::emit_device_event, this)),
       listener_(std::move(listener)),
-      event_watcher_(std::in_place, loop_, endpoint_.get_event_descriptor(),
-                     [this] { handle_events(); }) {
+      event_watcher_(loop_, endpoint_.get_event_descriptor(), [this] { handle_events(); }) {
+  if (options_.role == DaemonRole::kResident) {
+    EndpointDriver::get_driver(endpoint_).get_core().update_core(
+        [](EndpointCore& core, TimePoint /*now*/) {
+          core.get_transfers().require_failure_confirmation();
+        });
+  }
   if (owner_socket.is_valid()) {
     owner_ = add_client(std::move(owner_socket));
   }
@@ -134,17 +139,6 @@ void Daemon::close() {
   calls_.disconnect_groups();
   clients_.clear();
   endpoint_.close();
-}
-
-void Daemon::flush_failures() {
-  std::promise<void> is_flushed;
-  loop_.post([&] {
-    while (handle_events()) {
-    }
-    event_watcher_.reset();
-    is_flushed.set_value();
-  });
-  is_flushed.get_future().wait();
 }
 
 bool Daemon::stop_if_unused() {

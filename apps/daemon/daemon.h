@@ -31,9 +31,6 @@ class Daemon {
 
   /// If no client needs the Endpoint, stops accepting clients and returns true.
   [[nodiscard]] bool stop_if_unused();
-  /// Passes all queued events to the clients, and leaves later failures to the next start.
-  /// Precondition: `close` has not been called.
-  void flush_failures();
   /// Stops serving, closes the Endpoint and waits until its transfers are stored. The destructor
   /// then waits only for audio. Does nothing the second time.
   void close();
@@ -77,7 +74,7 @@ class Daemon {
   FileDescriptor listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_{loop_, [this] { watch_listener(); }};
-  std::optional<DescriptorWatcher> event_watcher_;  ///< Empty after `flush_failures`.
+  DescriptorWatcher event_watcher_;
   std::optional<LoopThread> worker_thread_;
   std::optional<LoopThread> loop_thread_;
 };

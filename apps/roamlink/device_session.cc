@@ -106,13 +106,6 @@ void DeviceSession::close_session() {
   }
 }
 
-void DeviceSession::flush_failures() {
-  const std::scoped_lock lock(close_mutex_);
-  if (daemon_ && !is_daemon_closed_) {
-    daemon_->flush_failures();
-  }
-}
-
 // Ends the process after a signal even if the main thread is blocked on stdout or on an audio
 // device.
 void DeviceSession::handle_first_signal() {

@@ -58,9 +58,6 @@ class DeviceSession {
     return state_directory_;
   }
 
-  /// Calls Daemon::flush_failures if the Daemon runs in this process.
-  void flush_failures();
-
  private:
   DeviceSession() = default;
   Result<void> connect(const DeviceOptions& options, OnParentDeath on_parent_death);

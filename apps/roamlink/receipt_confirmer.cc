@@ -64,7 +64,11 @@ void ReceiptConfirmer::print_receipt(bool is_json, const Json& event) {
   print_event(is_json, event);
   const OutputStatus output = get_output_status();
   if (output.failed_line_count == failed_line_count) {
-    receipts_.push_back({event.at("id"), output.written_size});
+    Json request{{"command", "confirm_transfer"}, {"id", event.at("id")}};
+    if (get_event_name(event) == "transfer_failed") {
+      request.update({{"command", "confirm_failure"}, {"message", event.at("message")}});
+    }
+    receipts_.push_back({std::move(request), output.written_size});
   } else {
     spdlog::warn("cannot write to stdout: {}; the next start repeats this event: {}",
                  std::generic_category().message(output.error_number),
@@ -86,7 +90,7 @@ void ReceiptConfirmer::confirm_printed_receipts() {
   const std::optional<std::uint64_t> committed_size = commit_output();
   for (; !receipts_.empty() && receipts_.front().end_offset <= committed_size;
        receipts_.pop_front()) {
-    session_.send_request({{"command", "confirm_transfer"}, {"id", receipts_.front().id}});
+    session_.send_request(receipts_.front().request);
   }
   if (!committed_size) {
     receipts_.clear();

@@ -8,9 +8,9 @@
 
 namespace roamlink {
 
-/// Prints the events of received files, and confirms each once its line has left this process for
-/// good: the reader of a pipe or a socket has read it, or it is durable in a file. An unconfirmed
-/// event repeats at the next start.
+/// Prints the events of received files and of failed transfers, and confirms each once its line has
+/// left this process for good: the reader of a pipe or a socket has read it, or it is durable in a
+/// file. An unconfirmed event repeats at the next start.
 class ReceiptConfirmer {
  public:
   explicit ReceiptConfirmer(DeviceSession& session) : session_(session) {}
@@ -22,7 +22,7 @@ class ReceiptConfirmer {
 
  private:
   struct Receipt {
-    std::string id;
+    Json request;                  ///< Confirms the event.
     std::uint64_t end_offset = 0;  ///< Of its line in the output.
   };
 

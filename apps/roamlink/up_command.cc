@@ -14,20 +14,6 @@ struct UpOptions {
   bool is_live = false;
 };
 
-/// Unlike a receipt or a completion, a failure that the Daemon has taken does not repeat.
-Result<void> print_last_failures(DeviceSession& session, bool is_json) {
-  session.flush_failures();
-  // The reply also shows that the confirmations have run; closing the Endpoint stores them.
-  const Result<Json> reply = session.execute_request({{"command", "ping"}});
-  while (session.has_queued_event()) {
-    const Json event = session.receive_event().value();
-    if (get_event_name(event) == "transfer_failed") {
-      print_event(is_json, event);
-    }
-  }
-  return reply.map([](const Json& /*value*/) {});
-}
-
 Result<void> print_device_events(DeviceSession& session, bool is_json) {
   ReceiptConfirmer confirmer(session);
   while (true) {
@@ -38,9 +24,10 @@ Result<void> print_device_events(DeviceSession& session, bool is_json) {
     const std::string name = get_event_name(*event);
     if (name == "interrupted") {
       confirmer.confirm_printed_receipts();
-      return print_last_failures(session, is_json);
+      // The reply shows that the confirmations have run; closing the Endpoint stores them.
+      return session.execute_request({{"command", "ping"}}).map([](const Json& /*reply*/) {});
     }
-    if (name == "file_received" || name == "directory_received") {
+    if (name == "file_received" || name == "directory_received" || name == "transfer_failed") {
       confirmer.print_receipt(is_json, *event);
     } else if (name != "timeout") {
       print_event(is_json, *event);

@@ -137,6 +137,11 @@ class TransferManager {
   void use_external_event_queue();
   /// Returns false if a submission has withdrawn `event`, so that the application must not get it.
   [[nodiscard]] bool take_failure(const TransferFailedEvent& event);
+  /// For a program that passes the events on: a failure that is taken repeats at each start until
+  /// `confirm_failure`, or until a submission of the same transfer.
+  void require_failure_confirmation();
+  /// Has no effect unless a stored failure of `id` with `message` was taken.
+  void confirm_failure(TransferId id, std::string_view message);
   /// Returns why the stored transfers cannot be loaded or were lost, or an empty string.
   [[nodiscard]] std::string get_storage_error() const;
 

@@ -371,7 +371,8 @@ std::optional<TransferMessage> IncomingTransfer::advance(std::uint64_t window, T
         !has_durable_result();
     attempt.failure = is_reversible ? TransferFailure::kReceiverIoError : record_.failure;
   }
-  if (attempt.failure) return TransferRejection{attempt.handle, attempt.failure, max_size};
+  if (attempt.failure)
+    return TransferRejection{attempt.handle, attempt.failure, max_size, is_awaiting_mount_};
   if (!is_finished() && !attempt.accepted_prefix && attempt.hashed_part_count == 0)
     return std::nullopt;
   if (!is_finished() && is_acceptance_due) {

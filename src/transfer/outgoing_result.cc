@@ -74,7 +74,7 @@ void OutgoingTransfer::complete(const PrefixDigest& delivered, bool compares_sou
     stage_ = Stage::kComparing;
     comparison_ = std::make_unique<SourceComparison>(
         context_.storage, record_, std::bind_front(&OutgoingTransfer::report_hashing, this),
-        std::bind_front(&OutgoingTransfer::finish_comparison, this), now);
+        std::bind_front(&OutgoingTransfer::handle_comparison, this), now);
   } else {
     if (!has_started) raise_started_event();
     is_completion_due_ = true;
@@ -82,12 +82,15 @@ void OutgoingTransfer::complete(const PrefixDigest& delivered, bool compares_sou
   save_record(now);
 }
 
-void OutgoingTransfer::finish_comparison(const TransferResult<void>& result, TimePoint now) {
-  if (!result) return fail(result.error(), /*tells_peer=*/false, now);
+void OutgoingTransfer::handle_comparison(const TransferResult<void>& result, TimePoint now) {
+  return result ? save_record(now) : fail(result.error(), /*tells_peer=*/false, now);
+}
+
+void OutgoingTransfer::finish_comparison(TimePoint now) {
+  if (!comparison_ || !comparison_->is_matching()) return;
   stop(now);
   is_completion_due_ = true;
   raise_started_event();
-  save_record(now);
 }
 
 void OutgoingTransfer::raise_completed_event() {
@@ -98,6 +101,7 @@ void OutgoingTransfer::stop(TimePoint now) {
   stage_ = Stage::kStopped;
   due_inspection_ = InspectionKind::kNone;
   retry_time_ = kDistantPast;
+  is_awaiting_mount_ = false;
   comparison_.reset();
   end_attempt(now);
 }
@@ -112,6 +116,7 @@ void OutgoingTransfer::handle_commit_error(const CommitError& error, TimePoint n
     if (is_running()) raise_event(make_failed_event(record_, failure));
     return remove(now);
   }
+  finish_comparison(now);
   const bool is_first = context_.save_errors.insert_or_assign(record_.id, error.error).second;
   const bool withholds_result =
       is_completion_due_ ||

@@ -42,7 +42,6 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, const StoredTransfe
 bool OutgoingTransfer::submit() {
   is_source_unread_ = true;
   absence_ = std::min(absence_, Absence::kUnreported);
-  if (comparison_) comparison_->handle_submission();
   if (is_running()) {
     if (attempt_ && attempt_->is_sending()) raise_started_event();
     if (is_prepared()) raise_writable_event();
@@ -58,6 +57,7 @@ bool OutgoingTransfer::submit() {
 void OutgoingTransfer::store_submission(bool is_self_confirming, TimePoint now) {
   if (!is_running()) return;
   has_submission_ = true;
+  if (comparison_) comparison_->handle_submission(now);
   activity_time_ = now;
   // The application would take these events for the result of this submission.
   if (!input_) context_.events.withdraw_completion(record_.id);
@@ -115,23 +115,22 @@ void OutgoingTransfer::handle_inspection(const Inspection& inspection, TimePoint
   save_record(now);
 }
 
-TransferRecord OutgoingTransfer::make_durable_record() const {
-  TransferRecord record = record_;
-  // A start raises the event of a completed record at once, so it must repeat the comparison.
-  record.is_resubmitted |= stage_ == Stage::kComparing;
-  return record;
-}
-
 void OutgoingTransfer::save_record(TimePoint now) {
   if (has_ended_ || (is_inspecting() && !record_.is_inspected)) return;
-  if (!is_inspecting()) committer_.hold_token(std::exchange(sync_token_, nullptr));
+  // A start raises the event of a completed record at once, unless it is resubmitted.
+  TransferRecord record = record_;
+  record.is_resubmitted |= comparison_ && !comparison_->has_matched();
+  const bool is_rechecking = comparison_ && !record.is_resubmitted && !comparison_->is_matching();
+  if (!is_inspecting() && !is_rechecking)
+    committer_.hold_token(std::exchange(sync_token_, nullptr));
   const auto callback = [this](const CommitResult& result,
                                const std::optional<TransferRecord>& previous, TimePoint time) {
     if (has_ended_) return;
     request_advance();
     return result ? handle_commit(previous, time) : handle_commit_error(result.error(), time);
   };
-  if (!committer_.commit_record(make_durable_record(), callback, now)) return;
+  if (!committer_.commit_record(record, callback, now)) return;
+  finish_comparison(now);
   if (std::exchange(is_completion_due_, false)) raise_completed_event();
   if (stage_ != Stage::kPreparing || is_inspecting()) return;
   // Only the receiver knows whether it still has a completed transfer; it may be a new device.
@@ -168,11 +167,13 @@ void OutgoingTransfer::store_at_shutdown(TimePoint now) {
              std::max(running_inspection_, due_inspection_) == InspectionKind::kSubmission) {
     // If this fails, the next start tries again and reports the error.
     prepare = [](FileSystem& file_system, StoreChange& change) {
-      TransferRecord& record = change.rows.records.front().record;
-      record = inspect_record(file_system, record, /*is_submission=*/true).record;
+      TransferRecord& row = change.rows.records.front().record;
+      row = inspect_record(file_system, row, /*is_submission=*/true).record;
     };
   }
-  committer_.commit_at_shutdown(make_durable_record(), std::move(prepare), now);
+  TransferRecord record = record_;
+  record.is_resubmitted |= comparison_ && !comparison_->is_matching();
+  committer_.commit_at_shutdown(record, std::move(prepare), now);
 }
 
 Result<std::size_t> OutgoingTransfer::write_stream(std::uint64_t offset, ByteView data,
@@ -291,7 +292,7 @@ void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, Time
   if (attempt_->get_state() != SendAttempt::State::kOffering) return;
   record_.phase = RecordPhase::kTransferring;
   record_.is_resubmitted = record_.may_be_delivered = record_.is_legacy = false;
-  is_source_unread_ = false;
+  is_source_unread_ = is_awaiting_mount_ = false;
   if (acceptance.prefix.size > record_.size) {
     return fail({TransferFailure::kSourceChanged, "the receiver has more bytes than the source"},
                 /*tells_peer=*/true, now);
@@ -355,6 +356,7 @@ void OutgoingTransfer::handle_message(const TransferRejection& rejection, TimePo
   if (rejection.failure == TransferFailure::kPeerUnreachable) {
     handle_disconnected(TransferFailure::kPeerUnreachable, now);
     retry_time_ = now + kDeferredOfferInterval;
+    is_awaiting_mount_ = rejection.is_mount_missing;
     return;
   }
   TransferError error{convert_peer_failure(*rejection.failure)};

@@ -41,6 +41,8 @@ class OutgoingTransfer final : public StoredTransfer,
   }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return stage_ != Stage::kStopped; }
+  /// Returns whether the receiver's latest answer was that its directory is not mounted.
+  [[nodiscard]] bool is_awaiting_mount() const { return is_awaiting_mount_; }
   /// Returns whether this is a queued file that resumes by itself once its source is readable and
   /// its record is writable.
   [[nodiscard]] bool is_blocked() const;
@@ -118,8 +120,6 @@ class OutgoingTransfer final : public StoredTransfer,
   [[nodiscard]] bool is_inspecting() const { return running_inspection_ != InspectionKind::kNone; }
   void request_inspection(InspectionKind kind, TimePoint now);
   void handle_inspection(const Inspection& inspection, TimePoint now);
-  /// Returns the record from which the next start continues.
-  [[nodiscard]] TransferRecord make_durable_record() const;
   /// Starts a commit if one is due. Otherwise continues with what awaited the commits.
   void save_record(TimePoint now);
   void handle_commit(const std::optional<TransferRecord>& previous, TimePoint now);
@@ -135,7 +135,10 @@ class OutgoingTransfer final : public StoredTransfer,
   void complete_stream(const PrefixDigest& delivered, TimePoint now);
   /// Records the delivery, and reports it once the source is known to have those bytes.
   void complete(const PrefixDigest& delivered, bool compares_source, TimePoint now);
-  void finish_comparison(const TransferResult<void>& result, TimePoint now);
+  void handle_comparison(const TransferResult<void>& result, TimePoint now);
+  /// Makes the completion due if the source matches. Until the match is stored, the comparison
+  /// stays to check further submissions, which would otherwise restart the transfer.
+  void finish_comparison(TimePoint now);
   void handle_commit_error(const CommitError& error, TimePoint now);
   void stop(TimePoint now);
   void fail(const TransferError& error, bool tells_peer, TimePoint now);
@@ -162,7 +165,7 @@ class OutgoingTransfer final : public StoredTransfer,
   std::unique_ptr<SendAttempt> attempt_;          ///< Null outside Stage::kPrepared.
   std::unique_ptr<SourceComparison> comparison_;  ///< Null outside Stage::kComparing.
   std::unique_ptr<TransferError> provisional_error_;
-  SyncToken sync_token_;                 ///< Of a submission that awaits its inspection.
+  SyncToken sync_token_;                 ///< Of a submission that awaits a check of its source.
   TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
   TimePoint progress_time_;              ///< Of the latest progress event, or of the attempt.
   Stage stage_ = Stage::kStopped;
@@ -170,6 +173,7 @@ class OutgoingTransfer final : public StoredTransfer,
   InspectionKind due_inspection_ = InspectionKind::kNone;
   Absence absence_ = Absence::kNone;
   bool is_queued_ = false;
+  bool is_awaiting_mount_ = false;
   bool is_completion_due_ = false;
   bool defers_failure_ = false;
   /// No attempt has opened the source since the latest submission, or since the record was loaded.

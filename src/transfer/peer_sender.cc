@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 #include <limits>
+#include <ranges>
 
 #include "base/overloaded.h"
 
@@ -18,11 +19,20 @@ constexpr Duration kLateAbortInterval = 2s;
 /// Bounds the time that one `advance` takes from voice to about a millisecond.
 constexpr unsigned kMaxPacketsPerAdvance = 256;
 
+/// Returns the first directory of the name, "" without one, and "/" for a stream. Transfers with
+/// one destination most likely share a mount at the receiver.
+std::string get_destination(const OutgoingTransfer& transfer) {
+  const TransferRecord& record = transfer.get_record();
+  if (record.kind == TransferKind::kStream) return "/";
+  const std::size_t slash_index = record.name.find('/');
+  return record.name.substr(0, slash_index == std::string::npos ? 0 : slash_index);
+}
+
 }  // namespace
 
 void PeerSender::submit_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
   if (transfer->submit()) {
-    queue_.emplace(submission_count_++, transfer);
+    queue_.emplace(end_index_++, transfer);
   } else if (outage_) {
     transfer->handle_disconnected(TransferFailure::kPeerUnreachable, now);
   }
@@ -52,7 +62,7 @@ void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
     }
   }
   if (reason != TransferFailure::kPeerUnreachable) {
-    outage_ = {reason, 0, submission_count_};
+    outage_ = {reason, 0, end_index_};
   } else if (!outage_) {  // A final reason ends only after the whole queue has been notified.
     outage_ = {reason, 0, std::numeric_limits<std::uint64_t>::max()};
   }
@@ -157,6 +167,7 @@ void PeerSender::advance_queues(TimePoint now) {
     }
     queue_.erase(queue_.begin());
   }
+  if (paths_ && active_.size() == kMaxActiveTransfersPerPeer) replace_waiting_transfers(now);
   while (queue_.empty() && !preempted_streams_.empty() &&
          active_.size() < kMaxActiveTransfersPerPeer) {
     active_.push_back(std::move(preempted_streams_.back()));
@@ -167,6 +178,38 @@ void PeerSender::advance_queues(TimePoint now) {
     if (transfer->needs_preparation()) transfer->prepare(now);
     if (outage_) transfer->handle_disconnected(TransferFailure::kPeerUnreachable, now);
   }
+}
+
+void PeerSender::replace_waiting_transfers(TimePoint now) {
+  DestinationCounts counts;
+  for (const auto& transfer : active_) {
+    if (transfer->is_awaiting_mount()) ++counts[get_destination(*transfer)];
+  }
+  if (!std::ranges::includes(std::views::keys(counts), std::views::keys(waiting_counts_))) {
+    unscanned_index_ = 0;
+  }
+  waiting_counts_ = std::move(counts);
+  if (waiting_counts_.empty()) return;
+  // One transfer of each destination stays, so that its offers show when the receiver is ready.
+  const auto is_replaceable = [this](const auto& transfer) {
+    return transfer->is_awaiting_mount() && !transfer->get_handle() &&
+           waiting_counts_[get_destination(*transfer)] > 1;
+  };
+  for (std::size_t count = 0; count < kBulkStepSize; ++count) {
+    const auto entry = queue_.lower_bound(unscanned_index_);
+    if (entry == queue_.end()) return;
+    const auto [index, transfer] = *entry;
+    if (index >= unprepared_index_ || transfer->is_preparing()) return;
+    if (transfer->is_running() && !waiting_counts_.contains(get_destination(*transfer))) {
+      const auto slot = std::find_if(active_.rbegin(), active_.rend(), is_replaceable);
+      if (slot == active_.rend()) return;
+      --waiting_counts_[get_destination(**slot)];
+      queue_.erase(entry);
+      queue_.emplace(--first_index_, std::exchange(*slot, transfer));
+    }
+    unscanned_index_ = index + 1;
+  }
+  step_time_ = std::min(step_time_, now + kBulkStepInterval);
 }
 
 bool PeerSender::preempt_idle_stream(TimePoint now) {

@@ -3,8 +3,10 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "transfer/outgoing_transfer.h"
@@ -60,7 +62,12 @@ class PeerSender {
     TimePoint deadline;
   };
 
+  using DestinationCounts = std::map<std::string, std::size_t>;
+
   void advance_queues(TimePoint now);
+  /// Gives the slots of transfers that await a mount at the receiver to queued ones with another
+  /// destination. The queue keeps its order.
+  void replace_waiting_transfers(TimePoint now);
   /// Moves the longest idle stream from `active_` to `preempted_streams_`. Returns false if none is
   /// preemptible. The queries of idle streams ensure another `advance`.
   bool preempt_idle_stream(TimePoint now);
@@ -81,7 +88,11 @@ class PeerSender {
   TransferContext& context_;
   /// The transfers that are not yet active, by the index of their submission.
   absl::btree_map<std::uint64_t, std::shared_ptr<OutgoingTransfer>> queue_;
-  std::uint64_t submission_count_ = 0;
+  /// A transfer that returns from `active_` gets an index below all others.
+  std::uint64_t first_index_ = std::uint64_t{1} << 63;
+  std::uint64_t end_index_ = first_index_;
+  DestinationCounts waiting_counts_;    ///< Of the transfers in `active_` that await a mount.
+  std::uint64_t unscanned_index_ = 0;   ///< The transfers below it have those destinations.
   std::uint64_t unprepared_index_ = 0;  ///< Preparation has started for the transfers below it.
   std::vector<std::uint64_t> preparing_indices_;
   std::optional<Outage> outage_;

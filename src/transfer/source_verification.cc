@@ -34,6 +34,11 @@ SourceComparison::SourceComparison(TransferStorage& storage, const TransferRecor
   check_source(now);
 }
 
+void SourceComparison::handle_submission(TimePoint now) {
+  is_outdated_ = true;
+  if (std::exchange(is_matching_, false)) check_source(now);
+}
+
 void SourceComparison::check_source(TimePoint now) {
   is_outdated_ = false;
   tasks_.run_task(
@@ -68,7 +73,9 @@ void SourceComparison::read_source(TimePoint now) {
 
 void SourceComparison::finish_check(const TransferResult<void>& result, TimePoint now) {
   if (result && is_outdated_) return check_source(now);
-  std::exchange(callback_, nullptr)(result, now);
+  has_matched_ = is_matching_ = result.has_value();
+  const VerificationCallback callback = callback_;
+  callback(result, now);
 }
 
 }  // namespace roamlink

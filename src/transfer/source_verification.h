@@ -27,11 +27,15 @@ void close_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader,
 /// differs from that of the compared file; otherwise frequent submissions would prevent a result.
 class SourceComparison {
  public:
-  /// `callback` may destroy this object.
+  /// `callback` gets each result, and may destroy this object.
   SourceComparison(TransferStorage& storage, const TransferRecord& record,
                    HashingCallback report_hashing, VerificationCallback callback, TimePoint now);
 
-  void handle_submission() { is_outdated_ = true; }
+  void handle_submission(TimePoint now);
+  /// Returns whether the source has matched for any submission.
+  [[nodiscard]] bool has_matched() const { return has_matched_; }
+  /// Returns whether the source has matched for the latest submission.
+  [[nodiscard]] bool is_matching() const { return is_matching_; }
 
  private:
   /// Reads the source unless it is the file that a repeated comparison has read.
@@ -45,6 +49,8 @@ class SourceComparison {
   VerificationCallback callback_;
   FileInfo compared_info_;  ///< From before the latest read.
   unsigned read_count_ = 0;
+  bool has_matched_ = false;
+  bool is_matching_ = false;
   bool is_outdated_ = false;  ///< A submission has followed the start of the latest check.
 };
 

@@ -26,7 +26,8 @@ class TransferDatabase {
   CommitResult commit_changes(FileSystem& file_system, std::span<const StoreChange* const> changes);
   /// Empties the write-ahead log, in which a damaged byte loses all later commits.
   void write_checkpoint();
-  /// Closes the database if it or its log has left its path, so that the next commit uses that path.
+  /// Closes the database if it or its log has left its path, so that the next commit uses that
+  /// path.
   void close_if_moved(FileSystem& file_system);
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
   /// Returns a message about the latest rebuild, once, or an empty string.

@@ -53,12 +53,11 @@ void TransferEventQueue::withdraw_completion(TransferId id) {
 void TransferEventQueue::withdraw_earlier_failures(TransferId id) {
   for (auto [entry, end] = untaken_failures_.equal_range(id); entry != end;) {
     UntakenFailure& failure = entry->second;
-    if (failure.state == FailureState::kRestored || failure.state == FailureState::kDeferred) {
+    if (failure.state == FailureState::kRestored || !is_queued(failure.state)) {
       obsolete_failures_.emplace_back(id, failure.sequence);
     }
     if (failure.state == FailureState::kRestored) failure.state = FailureState::kWithdrawn;
-    entry = failure.state == FailureState::kDeferred ? untaken_failures_.erase(entry)
-                                                     : std::next(entry);
+    entry = is_queued(failure.state) ? std::next(entry) : untaken_failures_.erase(entry);
   }
 }
 
@@ -76,14 +75,26 @@ std::optional<TransferEvent> TransferEventQueue::poll_event() {
 bool TransferEventQueue::take_failure(const TransferFailedEvent& event) {
   const auto [begin, end] = untaken_failures_.equal_range(event.transfer);
   const auto entry = std::find_if(begin, end, [&](const auto& untaken) {
-    return untaken.second.state != FailureState::kDeferred &&
-           untaken.second.message == event.message;
+    return is_queued(untaken.second.state) && untaken.second.message == event.message;
   });
   if (entry == end) return true;
-  const bool is_withdrawn = entry->second.state == FailureState::kWithdrawn;
-  if (!is_withdrawn) obsolete_failures_.emplace_back(event.transfer, entry->second.sequence);
+  if (entry->second.state == FailureState::kWithdrawn) {
+    untaken_failures_.erase(entry);
+    return false;
+  }
+  entry->second.state = FailureState::kTaken;
+  if (!keeps_taken_failures_) confirm_failure(event.transfer, event.message);
+  return true;
+}
+
+void TransferEventQueue::confirm_failure(TransferId id, std::string_view message) {
+  const auto [begin, end] = untaken_failures_.equal_range(id);
+  const auto entry = std::find_if(begin, end, [&](const auto& untaken) {
+    return untaken.second.state == FailureState::kTaken && untaken.second.message == message;
+  });
+  if (entry == end) return;
+  obsolete_failures_.emplace_back(id, entry->second.sequence);
   untaken_failures_.erase(entry);
-  return !is_withdrawn;
 }
 
 }  // namespace roamlink

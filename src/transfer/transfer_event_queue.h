@@ -19,12 +19,15 @@ class TransferEventQueue {
   void restore_failure(const StoredFailure& failure, bool is_raised);
   /// Removes the queued TransferCompletedEvent of `id`, if any.
   void withdraw_completion(TransferId id);
-  /// Discards the failures of `id` that were restored.
+  /// Discards the failures of `id` that were restored, or that only await their confirmation.
   void withdraw_earlier_failures(TransferId id);
 
   [[nodiscard]] std::optional<TransferEvent> poll_event();
   /// Records that the application takes `event`. Returns false if it was withdrawn.
   [[nodiscard]] bool take_failure(const TransferFailedEvent& event);
+  /// See TransferManager::require_failure_confirmation.
+  void require_failure_confirmation() { keeps_taken_failures_ = true; }
+  void confirm_failure(TransferId id, std::string_view message);
 
   [[nodiscard]] std::uint64_t allocate_sequence() { return ++latest_sequence_; }
   [[nodiscard]] bool has_obsolete_failures() const { return !obsolete_failures_.empty(); }
@@ -32,7 +35,7 @@ class TransferEventQueue {
   [[nodiscard]] auto take_obsolete_failures() { return std::exchange(obsolete_failures_, {}); }
 
  private:
-  enum class FailureState : std::uint8_t { kRaised, kRestored, kDeferred, kWithdrawn };
+  enum class FailureState : std::uint8_t { kRaised, kRestored, kDeferred, kWithdrawn, kTaken };
 
   struct UntakenFailure {
     std::uint64_t sequence = 0;
@@ -40,6 +43,10 @@ class TransferEventQueue {
     FailureState state{};
   };
 
+  /// Returns whether the event of a failure in `state` awaits `take_failure`.
+  static bool is_queued(FailureState state) {
+    return state != FailureState::kDeferred && state != FailureState::kTaken;
+  }
   void add_failure(const StoredFailure& failure, FailureState state);
 
   std::list<TransferEvent> events_;
@@ -49,6 +56,7 @@ class TransferEventQueue {
   std::multimap<TransferId, UntakenFailure> untaken_failures_;
   decltype(StoreChange::removed_failures) obsolete_failures_;
   std::uint64_t latest_sequence_ = 0;
+  bool keeps_taken_failures_ = false;
 };
 
 }  // namespace roamlink

@@ -566,6 +566,14 @@ bool TransferManager::take_failure(const TransferFailedEvent& event) {
   return implementation_->get_context().events.take_failure(event);
 }
 
+void TransferManager::require_failure_confirmation() {
+  implementation_->get_context().events.require_failure_confirmation();
+}
+
+void TransferManager::confirm_failure(TransferId id, std::string_view message) {
+  implementation_->get_context().events.confirm_failure(id, message);
+}
+
 std::string TransferManager::get_storage_error() const {
   const TransferContext& context = implementation_->get_context();
   if (!context.load_error) return context.store->get_damage_report();

@@ -124,12 +124,15 @@ void write_body(const TransferRejection& message, ByteWriter& writer) {
   writer.write(message.failure.has_value());
   if (message.failure) writer.write(*message.failure);
   writer.write_varint(message.max_size);
+  if (message.failure == TransferFailure::kPeerUnreachable) writer.write(message.is_mount_missing);
 }
 
 void read_body(ByteReader& reader, TransferRejection& message) {
   message.handle = read_handle(reader);
   if (read_flag(reader)) message.failure = read_enumerator(reader, kLastTransferFailure);
   message.max_size = reader.read_varint();
+  message.is_mount_missing =
+      message.failure == TransferFailure::kPeerUnreachable && read_flag(reader);
 }
 
 void write_body(const TransferAbort& message, ByteWriter& writer) {

@@ -121,6 +121,8 @@ struct TransferRejection {
   TransferHandle handle{};
   std::optional<TransferFailure> failure;
   std::uint64_t max_size = 0;  ///< The receiver's size limit.
+  /// With kPeerUnreachable: the file system of this transfer's directory is not mounted.
+  bool is_mount_missing = false;
 
   friend bool operator==(const TransferRejection&, const TransferRejection&) = default;
 };

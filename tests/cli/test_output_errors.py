@@ -30,6 +30,24 @@ def source(tmp_path):
     return tmp_path / "map.txt"
 
 
+@pytest.mark.parametrize("fault", ["unread_pipe", "full_disk"])
+def test_undelivered_failure_repeats_at_the_next_start(alice, bob, source, fault):
+    bob.start_up().terminate()
+    alice.run_command("send", "bob", source, "--timeout=0.3", expected_status=1)
+    receiver = bob.start_receiver("--max-file-size=1")
+    with (
+        FULL_DISK.open("w") as full_disk,
+        run_with_stdout(alice, full_disk if fault == "full_disk" else subprocess.PIPE, "up"),
+    ):
+        receiver.wait_for_event("transfer_failed")
+        wait_until(lambda: not alice.get_status()["transfers"], "the failure")
+
+    up = alice.start_up()
+    assert up.wait_for_event("transfer_failed")["reason"] == "size_limit_exceeded"
+    up.terminate()
+    assert alice.start_up().get_events("transfer_failed") == []
+
+
 @pytest.mark.parametrize("fault", ["closed_pipe", "unread_pipe", "full_disk"])
 def test_undelivered_event_repeats_at_the_next_start(alice, bob, source, fault):
     bob.start_up().terminate()

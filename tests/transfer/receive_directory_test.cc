@@ -201,6 +201,42 @@ TEST(MountedSubdirectoryTest, OnlyItsFilesWaitForTheMount) {
   EXPECT_TRUE(world.wait_for_completion(3));
 }
 
+TEST(MountedSubdirectoryTest, FilesThatWaitForTheMountBlockNoOthers) {
+  constexpr std::size_t kPhotoCount = 1000;
+  constexpr std::size_t kNoteCount = 100;
+  CardWorld world("/inbox/photos");
+  world.create_and_send("photos/first", 10);
+  ASSERT_TRUE(world.wait_for_completion());
+  world.unmount_card();
+  for (std::size_t index = 0; index < kPhotoCount; ++index) {
+    world.create_and_send(fmt::format("photos/{}", index), 10);
+  }
+  world.network.run_for(10s);
+  for (std::size_t index = 0; index < kNoteCount; ++index) {
+    world.create_and_send(fmt::format("notes/{}", index), 10);
+  }
+  EXPECT_TRUE(world.wait_for_events<TransferCompletedEvent>(world.alice, 1 + kNoteCount, 3s));
+  world.network.run_for(1min);
+  // The rest of the queue was not offered, so it counts towards no quota.
+  EXPECT_EQ(list_failures(world.bob).size(), kMaxActiveTransfersPerPeer);
+  world.mount_card();
+  EXPECT_TRUE(world.wait_for_completion(1 + kNoteCount + kPhotoCount));
+  EXPECT_THAT(list_failures(world.alice), IsEmpty());
+}
+
+TEST(QueueBehindPartialFilesTest, ReceiverWithoutADirectoryRefusesNoQueuedFile) {
+  ReceiverWorld world;
+  for (std::size_t index = 0; index < kMaxActiveTransfersPerPeer; ++index) {
+    world.create_and_send(fmt::format("photos/{}", index), ReceiverWorld::kFileSize);
+  }
+  world.create_and_send("notes/0", 10);
+  ASSERT_TRUE(world.wait_for_progress(ReceiverWorld::kFileSize / 4));
+  world.restart_device(world.bob,
+                       [](TransferSettings& settings) { settings.receive_directory.clear(); });
+  world.network.run_for(1min);
+  EXPECT_THAT(list_failures(world.alice), IsEmpty());
+}
+
 /// What a user does to the receive directory while the receiver is down.
 enum class Change : std::uint8_t { kDelete, kDeleteHiddenFiles, kRestoreBackup, kRename };
 

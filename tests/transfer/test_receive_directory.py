@@ -93,6 +93,21 @@ def test_message_names_the_file_that_gives_up_a_removed_card(alice, bob, card, r
 
 
 @requires_root
+def test_file_for_another_directory_runs_after_the_card_is_removed(alice, bob, tmp_path):
+    slot_count = 32
+    up = bob.start_receiver()
+    alice.start_up()
+    videos = write_random_file(tmp_path / "videos" / "0", 10).parent
+    with mount_file_system(bob.receive_directory / "videos", "-t", "tmpfs", "tmpfs"):
+        alice.run_command("send", "bob", videos)
+    for index in range(slot_count):
+        write_random_file(videos / str(index), 10)
+    alice.start_command("send", "bob", videos)
+    wait_until(lambda: len(up.get_events("transfer_failed")) == slot_count, "the waiting files")
+    alice.run_command("send", "bob", write_random_file(tmp_path / "note", 10), "--timeout=9")
+
+
+@requires_root
 def test_another_card_is_used_at_once(alice, bob, card, report):
     start_once_with_card(bob, card)
     up = bob.start_receiver()

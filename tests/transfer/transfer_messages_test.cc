@@ -34,6 +34,7 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
       TransferProgress{kHandle, 1, 2, true, true, digest.hash},
       TransferRejection{kHandle, kLastTransferFailure},
       TransferRejection{kHandle, TransferFailure::kExpired, 9},
+      TransferRejection{kHandle, TransferFailure::kPeerUnreachable, 9, /*is_mount_missing=*/true},
       TransferRejection{kHandle},
       TransferAbort{TransferId{7}, TransferFailure::kSourceChanged},
       AbortConfirmation{TransferId{7}},
