@@ -58,8 +58,8 @@ An unmounted card, a reformatted card and an emptied directory all lack the iden
 | The identity as the file's content | Rejected on paper. A name needs no parser and no space, cannot be torn, and lets two devices share a directory. |
 | An identity file in every receive directory | Rejected. On the root file system it decides nothing, and programs that list the directory would meet it. Several of the project's own tests did so. |
 
-The price is that 32 waiting files hold their sender's slots for as long as the mount is missing, not for 10 minutes (fix22-1). Letting later
-files pass them is now safe, since each waits by itself, but that was not tried.
+At first, 32 waiting files then held their sender's slots for as long as the mount was missing. Later files now
+[pass them](bug-fix22-1-deferred-files-block-queue.md).
 
 ## Speed
 

@@ -56,6 +56,23 @@ some, because its last pass for incoming calls took them too.
 The limit is a write to an already dirty page of a memory mapping, after the second read and before a third submission. Nothing but
 another read reveals it.
 
+## What an independent test found
+
+Python applications sent 3,300 files and streams to ext4, Btrfs and exFAT through kills, pauses and full or read-only disks, and lost or
+duplicated none. Single faults on the real programs found these:
+
+| Fault | Result | Fix |
+|---|---|---|
+| A close or a kill during the comparison of an edited source | The next start reported the edit as delivered. | The record stays resubmitted until the match is stored. |
+| `up` with an unread pipe or a full disk as stdout | 776 of 1,000 and 100 of 100 failures were never reported. | `up` confirms a failure as it does a received file. That replaced its flush at shutdown. |
+| A child of `fork` opens an Endpoint | 4 of 171 children hung on SQLite's allocator mutex. | SQLite's static mutexes are locked around `fork`. |
+| The write-ahead log is deleted while `up` runs | All 60 queued files were lost, also the 30 that followed: writes went to a new file, reads to the old one. | A checkpoint from the open file precedes the next commit. |
+| A damaged database on a full disk | The device could not send. | The rebuild uses the reserve. |
+| The receiver loses its database after a crash | A leftover ready file failed its transfer. | That file is replaced. |
+
+Two attempts at the first fix failed existing tests. With a commit after the end of the comparison, a submission every 90 ms restarted the
+transfer before each event. With the event before that commit, a power loss took the event back. The comparison now lasts until the commit.
+
 ## Speed
 
 1,500 files of 10 kB on loopback, with each sync replaced by a sleep of 5 ms:

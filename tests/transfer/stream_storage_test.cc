@@ -72,6 +72,8 @@ TEST_F(StreamStorageTest, CannotFinishAfterAWriteThatWasNotStored) {
   write_part(2);
   network.run_for(100ms);
   EXPECT_THAT(finish_stream(), IsError(ErrorCode::kClosed, to_string(id_)));
+  EXPECT_THAT(alice.get_events<TransferFailedEvent>().at(0).message,
+              testing::HasSubstr("free space"));
   alice.get_disk().set_capacity(100 * kPartSize);
   ASSERT_EQ(open_stream(), id_);
   EXPECT_FALSE(finish_stream());
