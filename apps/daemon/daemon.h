@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "daemon/client_handler.h"
+#include "daemon/system_time_reference.h"
 #include "daemon/trace_writer.h"
 #include "daemon/transfer_json.h"
 #include "platform/io/loop_thread.h"
@@ -75,6 +76,7 @@ class Daemon {
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_{loop_, [this] { watch_listener(); }};
   DescriptorWatcher event_watcher_;
+  std::optional<SystemTimeReference> time_reference_;
   std::optional<LoopThread> worker_thread_;
   std::optional<LoopThread> loop_thread_;
 };
