@@ -115,8 +115,10 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_delay = slowdown_time == kNever ? min_delay : std::min(slowdown_delay, min_delay);
   slowdown_time = std::min(slowdown_time, now);
   if (now - slowdown_time < kMinSlowdownDuration) return;
+  // The bounds belong to the former base delay.
+  const Duration increase = slowdown_delay - get_base_delay();
+  if (bounds) bounds = *bounds + OffsetRange{-increase, increase};
   sustained_delay = slowdown_delay;
-  bounds.reset();  // They belong to the former base delay.
   slowdown_time = kNever;
 }
 

@@ -19,8 +19,8 @@ constexpr Duration kReportInterval = 30s;
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
-// A path of two cellular links, with jitter.
-constexpr Duration kUsualRtt = 4 * kUsualLinkDelay + 2 * kDelayJitter;
+// Half of this RTT meets the default deadline, so a frame is audible even if it includes a queue.
+constexpr Duration kUsualRtt = 170ms;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -233,7 +233,7 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
       !measured.proven.overlaps(server.proven)) {
     return measured;
   }
-  const OffsetRange proven = measured.proven.narrow_to(server.proven);
+  OffsetRange proven = measured.proven.narrow_to(server.proven);
   const bool is_precise = measured.likely.get_width() <= kTolerance.get_width();
   OffsetRange likely = proven.narrow_to(server.likely);
   if (is_precise &&
@@ -247,6 +247,8 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
     if (measured.likely.get_width() > 2 * kDelayJitter)
       limit = std::max(limit, measured.proven.get_midpoint());
     if (may_be_asymmetric_) limit += 2 * kDelayJitter;
+    // A step that a device has missed falsifies its proven range too.
+    if (limit < proven.lower) proven.lower = measured.proven.lower;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);
   }
   return {proven, likely};

@@ -213,6 +213,20 @@ TEST_P(DeadlineTest, RecoversFromAHiddenStepWithinOneSecond) {
   }
 }
 
+TEST_P(DeadlineTest, HiddenStepAtAChangeOfLinksMakesNoFrameLate) {
+  for (const auto& [old_delay, new_delay, step] :
+       {std::tuple{2ms, 35ms, 50ms}, std::tuple{27ms, 36ms, 50ms}, std::tuple{30ms, 40ms, 30ms},
+        std::tuple{5ms, 26ms, 52ms}}) {
+    const auto model = make_idle_model(GetParam(), old_delay);
+    model->run_call(5s);
+    model->speaker.offset += step;
+    for (ModelPhone* phone : {&model->speaker, &model->listener}) phone->replace_link(new_delay);
+    model->run_call(1s);
+    SCOPED_TRACE(testing::Message() << old_delay / 1ms << " to " << new_delay / 1ms << " ms");
+    expect_no_late_frame(*model, 12s);
+  }
+}
+
 TEST_P(DeadlineTest, SuspendCostsOneRoundTrip) {
   for (const bool is_listener : {false, true}) {
     const auto model = make_idle_model(GetParam(), 38ms);

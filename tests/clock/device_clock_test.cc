@@ -57,6 +57,13 @@ TEST(DeviceClockTest, TakesARiseBackWhenAQueueReplacesTheSlowerRoute) {
   EXPECT_LE(probe.exchange_packets(95ms, 25ms).base_rtt.value_or(0ms), 51ms);
 }
 
+TEST(DeviceClockTest, SlightlySlowerRouteBehindAQueueKeepsTheOffset) {
+  ServerProbe probe;
+  probe.repeat_exchange(8s, 25ms, 25ms);
+  probe.repeat_exchange(20s, 300ms, 37ms);
+  EXPECT_LE(probe.clock.get_offsets(probe.now).at(0).estimate.likely.get_width(), 15ms);
+}
+
 TEST(DeviceClockTest, QueueInOneDirectionIsNoSlowerRoute) {
   for (const std::int64_t drift_ppm : {-200, 0, 200}) {
     ServerProbe probe{.drift_ppm = drift_ppm};
