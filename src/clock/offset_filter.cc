@@ -211,7 +211,9 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
                                                            : estimate_->proven);
   estimate_->likely = compute_likely_range(routes_);
   return {has_stepped, sorted_route.get_base_delay(),
-          sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
+          sorted_route.get_base_delay() != sorted_route.min_rtt / 2,
+          bounds.get_width() <= sorted_route.min_rtt + kRttJitter,
+          sorted_route.confirmation_count >= kMinConfirmationCount};
 }
 
 OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uint64_t inbound_route,

@@ -48,6 +48,8 @@ class OffsetFilter {
     /// `base_delay` is not half of the lowest RTT, because that included a queue or the route has
     /// become slower.
     bool is_corrected = false;
+    bool is_idle = false;       ///< The round trip took about the lowest RTT of its route.
+    bool is_recurring = false;  ///< An earlier one did too, and had the same offset.
   };
 
   enum class BoundResult : std::uint8_t {

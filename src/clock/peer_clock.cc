@@ -95,11 +95,9 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
   }
   if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
-  if (filter_
-          .add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline),
-                          arrival_time_, inbound_route_)
-          .is_step)
-    record_step();
+  const OffsetFilter::Result result = filter_.add_round_trip(
+      {lower, upper}, add_unmeasured_queue(upper - lower, baseline), arrival_time_, inbound_route_);
+  if (result.is_step) record_step();
   if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
       round_trip_count_ < kInitialRoundTripCount) {
     ++round_trip_count_;
@@ -108,8 +106,19 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
   record_queue_direction(upper - lower, baseline);
   is_unverified_ = false;
+  if (result.is_idle && !baseline.is_mixed) record_idle_trip({lower, upper}, result.is_recurring);
   update_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+void PeerClock::record_idle_trip(const OffsetRange& bounds, bool is_recurring) {
+  if (bounds.get_width() > kUsualRtt) return;
+  if (is_recurring) route_offset_.reset();
+  update_offset();
+  // The margin covers a smaller difference.
+  if (bounds.get_midpoint() + kDelayJitter >= offset_ - max_error_) return;
+  if (is_recurring) route_offset_ = bounds.get_midpoint();
+  is_unverified_ = !is_recurring;
 }
 
 bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
@@ -151,6 +160,7 @@ void PeerClock::handle_peer_discontinuity() {
   distrusts_servers_ = false;
   is_bounded_ = false;
   has_discontinuity_ = true;
+  route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
 }
@@ -164,6 +174,7 @@ void PeerClock::record_step() {
   discard_peer_reference();
   report_send_time_ = {Duration::min()};
   distrusts_servers_ = true;
+  route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
 }
@@ -264,6 +275,7 @@ void PeerClock::update_offset() {
     likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
+  if (route_offset_) max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
 }
 
 Duration PeerClock::get_deadline_margin() const {

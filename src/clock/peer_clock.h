@@ -86,6 +86,8 @@ class PeerClock {
   /// Without a common clock, inbound packets give the offset if only the outbound direction has a
   /// queue. Records whether the links' measurements and the round trip of `rtt` show that.
   void record_queue_direction(Duration rtt, const RouteBaseline& baseline);
+  /// Records the offset of a round trip with `bounds` that took the lowest RTT of its route.
+  void record_idle_trip(const OffsetRange& bounds, bool is_recurring);
   void update_offset();
 
   DeviceClock& device_;
@@ -117,6 +119,9 @@ class PeerClock {
   Duration inbound_delay_{};
   TimePoint idle_inbound_end_time_ = kDistantPast;
   Duration unmeasured_queue_{};
+  /// The offset of the current route, while it is below that of the earlier ones. A step at the
+  /// change of routes explains that as well as an outbound queue does.
+  std::optional<Duration> route_offset_;
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.

@@ -190,6 +190,9 @@ class CallModel {
     const TimePoint speaker_time = speaker.read_clock(time_ - delay);
     const PeerTime send_time = clock.record_inbound(
         PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now, get_baseline().route);
+    // A new path is challenged.
+    if (const std::uint64_t route = get_baseline().route; std::exchange(route_, route) != route)
+      request_time_ = std::min(request_time_, time_);
     const bool has_answer = time_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s);
     const std::uint32_t revision = speaker.clock.get_revision();
     if (std::exchange(revision_, revision) != revision || (has_answer && clock.needs_report(now))) {
@@ -223,6 +226,7 @@ class CallModel {
   Duration request_time_ = time_ + 1h;
   Duration round_trip_time_{};
   std::uint32_t revision_ = 0;
+  std::uint64_t route_ = 0;
   std::optional<PeerClock> peer_clock_;
 };
 
