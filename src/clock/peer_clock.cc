@@ -112,11 +112,12 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
 }
 
 void PeerClock::record_idle_trip(const OffsetRange& bounds, bool is_recurring) {
-  if (bounds.get_width() > kUsualRtt) return;
+  if (bounds.get_width() > kUsualRtt || reference_offset_) return;
   if (is_recurring) route_offset_.reset();
   update_offset();
   // The margin covers a smaller difference.
-  if (bounds.get_midpoint() + kDelayJitter >= offset_ - max_error_) return;
+  if (bounds.get_midpoint() + kDelayJitter >= offset_ - std::min(max_error_, kAsymmetryMargin))
+    return;
   if (is_recurring) route_offset_ = bounds.get_midpoint();
   is_unverified_ = !is_recurring;
 }
@@ -275,7 +276,8 @@ void PeerClock::update_offset() {
     likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
-  if (route_offset_) max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
+  if (route_offset_ && !reference_offset_)
+    max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
 }
 
 Duration PeerClock::get_deadline_margin() const {

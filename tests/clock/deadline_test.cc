@@ -246,7 +246,7 @@ TEST_P(DeadlineTest, SuspendRevealsAStepThatAQueueHides) {
 
 TEST_P(DeadlineTest, ReferencesAtBothEndsMakeTheDeadlineExactOnAnyRoute) {
   for (const Duration uplink_excess : {0ms, 55ms, 70ms, 200ms}) {
-    for (const Duration return_excess : {0ms, 200ms}) {
+    for (const Duration return_excess : {0ms, 110ms, 200ms}) {
       CallModel model(GetParam());
       model.speaker.link_delay = model.listener.link_delay = 22ms;
       model.speaker.reference_error = 900us;
