@@ -62,7 +62,7 @@ Late seeds are those of the seed gate's ranges `field` (1,133) and `hidden_clock
 | A step from any route that had once been within 20 ms of the estimate | A queue that changed direction gave 6 late frames in `peak_overload_fixed` at scale 0.05, seed 9001. |
 | Keeping a new link's base delay lowered for any constant shift | A hidden step of 28 ms during a move left the margin at 40 ms. Releasing shifts up to 35 ms made fix26-2 late after minutes; the limit is 30. |
 | Discarding a route's bounds when it becomes slower | A rise of 6 ms behind an uplink's queue lost the only idle sample: 7 late frames in `peak_overload` at scale 0.05, seed 9003. The bounds now widen by the rise. |
-| Letting earlier routes overrule a new one that disagrees | A hidden step at a change of links made frames late for up to 21 s, in 9 of 1,000 fresh seeds against 2 with `ClockOffset`. A recurring RTT of at most 170 ms now lowers the offset: if it includes an outbound queue instead, frames still meet the default deadline. |
+| Letting earlier routes overrule a new one that disagrees | A hidden step at a change of links made frames late for up to 21 s, in 9 of 1,000 fresh seeds against 2 with `ClockOffset`. A recurring RTT of at most 180 ms now lowers the offset: if it includes an outbound queue instead, frames still meet the default deadline. |
 | Capping the estimate at the midpoint of the proven range, always | One packet over a faster route cost a slow path every frame, as in sim-9. |
 
 ## What has no fix

@@ -20,7 +20,7 @@ constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
 // Half of this RTT meets the default deadline, so a frame is audible even if it includes a queue.
-constexpr Duration kUsualRtt = 170ms;
+constexpr Duration kUsualRtt = 180ms;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
