@@ -144,7 +144,7 @@ void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseli
   if (baseline.max_inbound_excess > Duration{}) {
     idle_inbound_end_time_ = kDistantPast;
   } else if (baseline.max_outbound_excess > Duration{} && !baseline.is_mixed) {
-    const Duration delay = (rtt - baseline.max_outbound_excess) / 2;
+    const Duration delay = std::max(rtt - baseline.max_outbound_excess, {}) / 2;
     const bool is_explained = std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
     if (is_explained) inbound_delay_ = baseline.max_base_delay;
     if (is_explained || arrival_time_ < idle_inbound_end_time_)
