@@ -115,8 +115,10 @@ void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
   slowdown_delay = slowdown_time == kNever ? min_delay : std::min(slowdown_delay, min_delay);
   slowdown_time = std::min(slowdown_time, now);
   if (now - slowdown_time < kMinSlowdownDuration) return;
+  // The bounds belong to the former base delay.
+  const Duration increase = slowdown_delay - get_base_delay();
+  if (bounds) bounds = *bounds + OffsetRange{-increase, increase};
   sustained_delay = slowdown_delay;
-  bounds.reset();  // They belong to the former base delay.
   slowdown_time = kNever;
 }
 
@@ -209,7 +211,9 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
                                                            : estimate_->proven);
   estimate_->likely = compute_likely_range(routes_);
   return {has_stepped, sorted_route.get_base_delay(),
-          sorted_route.get_base_delay() != sorted_route.min_rtt / 2};
+          sorted_route.get_base_delay() != sorted_route.min_rtt / 2,
+          bounds.get_width() <= sorted_route.min_rtt + kRttJitter,
+          sorted_route.confirmation_count >= kMinConfirmationCount};
 }
 
 OffsetFilter::BoundResult OffsetFilter::add_upper_bound(Duration bound, std::uint64_t inbound_route,

@@ -19,8 +19,8 @@ constexpr Duration kReportInterval = 30s;
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
-// A path of two cellular links, with jitter.
-constexpr Duration kUsualRtt = 4 * kUsualLinkDelay + 2 * kDelayJitter;
+// Half of this RTT meets the default deadline, so a frame is audible even if it includes a queue.
+constexpr Duration kUsualRtt = 180ms;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -95,11 +95,9 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
   }
   if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
-  if (filter_
-          .add_round_trip({lower, upper}, add_unmeasured_queue(upper - lower, baseline),
-                          arrival_time_, inbound_route_)
-          .is_step)
-    record_step();
+  const OffsetFilter::Result result = filter_.add_round_trip(
+      {lower, upper}, add_unmeasured_queue(upper - lower, baseline), arrival_time_, inbound_route_);
+  if (result.is_step) record_step();
   if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
       round_trip_count_ < kInitialRoundTripCount) {
     ++round_trip_count_;
@@ -108,8 +106,20 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
   record_queue_direction(upper - lower, baseline);
   is_unverified_ = false;
+  if (result.is_idle && !baseline.is_mixed) record_idle_trip({lower, upper}, result.is_recurring);
   update_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
+}
+
+void PeerClock::record_idle_trip(const OffsetRange& bounds, bool is_recurring) {
+  if (bounds.get_width() > kUsualRtt || reference_offset_) return;
+  if (is_recurring) route_offset_.reset();
+  update_offset();
+  // The margin covers a smaller difference.
+  if (bounds.get_midpoint() + kDelayJitter >= offset_ - std::min(max_error_, kAsymmetryMargin))
+    return;
+  if (is_recurring) route_offset_ = bounds.get_midpoint();
+  is_unverified_ = !is_recurring;
 }
 
 bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
@@ -134,7 +144,7 @@ void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseli
   if (baseline.max_inbound_excess > Duration{}) {
     idle_inbound_end_time_ = kDistantPast;
   } else if (baseline.max_outbound_excess > Duration{} && !baseline.is_mixed) {
-    const Duration delay = (rtt - baseline.max_outbound_excess) / 2;
+    const Duration delay = std::max(rtt - baseline.max_outbound_excess, {}) / 2;
     const bool is_explained = std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
     if (is_explained) inbound_delay_ = baseline.max_base_delay;
     if (is_explained || arrival_time_ < idle_inbound_end_time_)
@@ -151,6 +161,7 @@ void PeerClock::handle_peer_discontinuity() {
   distrusts_servers_ = false;
   is_bounded_ = false;
   has_discontinuity_ = true;
+  route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
 }
@@ -164,6 +175,7 @@ void PeerClock::record_step() {
   discard_peer_reference();
   report_send_time_ = {Duration::min()};
   distrusts_servers_ = true;
+  route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
 }
@@ -233,7 +245,7 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
       !measured.proven.overlaps(server.proven)) {
     return measured;
   }
-  const OffsetRange proven = measured.proven.narrow_to(server.proven);
+  OffsetRange proven = measured.proven.narrow_to(server.proven);
   const bool is_precise = measured.likely.get_width() <= kTolerance.get_width();
   OffsetRange likely = proven.narrow_to(server.likely);
   if (is_precise &&
@@ -247,6 +259,8 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
     if (measured.likely.get_width() > 2 * kDelayJitter)
       limit = std::max(limit, measured.proven.get_midpoint());
     if (may_be_asymmetric_) limit += 2 * kDelayJitter;
+    // A step that a device has missed falsifies its proven range too.
+    if (limit < proven.lower) proven.lower = measured.proven.lower;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);
   }
   return {proven, likely};
@@ -262,6 +276,8 @@ void PeerClock::update_offset() {
     likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
+  if (route_offset_ && !reference_offset_)
+    max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
 }
 
 Duration PeerClock::get_deadline_margin() const {
