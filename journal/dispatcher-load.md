@@ -30,3 +30,19 @@ With the third option, the 2,200 calls had a gap of 73 ms beyond the outage, and
 What remains is linear, but not divided: `add_link` and each change of the candidates visit all connections under the Endpoint's mutex, for about
 150 ms with 10,000. Several follow each other in a move, and one run on a busy machine had a gap of 687 ms. A profile after the outage showed no other
 function of the product above 2.5%.
+
+## Independent check: the recovery can still exceed the core
+
+`dispatcher_outage`, seed 7031, in the simulator. 1% of the streams talk, where the benchmark has 10 talkers. With 2,200 calls, a stall of the dispatcher or a pause of all servers for 5 s violates nothing either.
+
+| Calls | CPU costs | Steady load; worst second, in cores | On time | Closed ends |
+|---|---|---|---|---|
+| 2,200 | Default | Not recorded; 0.33 | 1.000 | 0 |
+| 2,200 | 3 times | 0.23; 0.71 | 0.998 | 0 |
+| 2,200 | 4 times | 0.29; 1.00 | 0.982 | 0 |
+| 2,200 | 5 times | 0.34; 1.00 | 0.053 | 400 |
+| 2,200 | 5 times, answering expired requests | 0.34; 1.00 | 0.052 | 268 |
+| **10,000** | **Default** | 0.43; 1.00 | **0.049** | **1,899** |
+
+Recovery takes over three times the steady load. Beyond one core the sockets overflow, and the overload lasts until calls close; dropping expired requests does not cause it. The supposed
+cause, not traced, is that each peer whose packets go unanswered keeps searching. This is dispatcher-1.
