@@ -65,6 +65,7 @@ duplicated none. Single faults on the real programs found these:
 |---|---|---|
 | A close or a kill during the comparison of an edited source | The next start reported the edit as delivered. | The record stays resubmitted until the match is stored. |
 | `up` with an unread pipe or a full disk as stdout | 776 of 1,000 and 100 of 100 failures were never reported. | `up` confirms a failure as it does a received file. That replaced its flush at shutdown. |
+| Ctrl-C in Python's `wait_event` | The native wait went on for up to 200 ms, and took a failure that the program never got. | The main thread waits on the event descriptor, and takes an event without a timeout. |
 | A child of `fork` opens an Endpoint | 4 of 171 children hung on SQLite's allocator mutex. | SQLite's static mutexes are locked around `fork`. |
 | The write-ahead log is deleted while `up` runs | All 60 queued files were lost, also the 30 that followed: writes went to a new file, reads to the old one. | A checkpoint from the open file precedes the next commit. |
 | A damaged database on a full disk | The device could not send. | The rebuild uses the reserve. |

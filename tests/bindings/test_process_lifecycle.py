@@ -195,6 +195,33 @@ def test_exception_in_wait_event_loses_no_event(endpoint, monkeypatch):
     assert [event.call for event in received] == [call.id for call in calls]
 
 
+def test_failure_that_follows_an_interrupt_repeats_at_the_next_start(stopped_pool):
+    application = start_application(
+        stopped_pool.add_device("alice"),
+        """
+        import contextlib, signal, threading
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        endpoint = roamlink.Endpoint(discovers_links=False)
+        with contextlib.suppress(KeyboardInterrupt), endpoint:
+            transfer = endpoint.send_file("bob", sys.executable)
+            endpoint.sync_transfers()
+            def interrupt_and_cancel():
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+                transfer.cancel()
+            timer = threading.Timer(0.05, interrupt_and_cancel)
+            timer.start()
+            try:
+                while True:
+                    endpoint.wait_event()
+            finally:
+                timer.join()
+        with roamlink.Endpoint(discovers_links=False) as endpoint:
+            assert endpoint.wait_event(10).reason == "cancelled"
+        """,
+    )
+    assert application.wait_for_exit() == 0
+
+
 def test_interrupted_event_wakes_other_consumers(endpoint, monkeypatch):
     def interrupt(_struct):
         raise KeyboardInterrupt

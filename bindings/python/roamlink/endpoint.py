@@ -8,6 +8,7 @@ import os
 import select
 import socket
 import threading
+import time
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -107,11 +108,14 @@ class _EventReceiver:
         self._poller.register(self._pipe_reader, select.EPOLLIN)
 
     def get_descriptor(self) -> int:
+        with contextlib.suppress(FileExistsError):
+            self._poller.register(self._get_native_descriptor(), select.EPOLLIN)
+        return self._poller.fileno()
+
+    def _get_native_descriptor(self) -> int:
         descriptor = ctypes.c_int()
         library.roamlink_get_event_descriptor(self._handle, descriptor)
-        with contextlib.suppress(FileExistsError):
-            self._poller.register(descriptor.value, select.EPOLLIN)
-        return self._poller.fileno()
+        return descriptor.value
 
     def receive_event(self, timeout_s: float | None) -> Event | None:
         pending = _PendingEvent()
@@ -137,7 +141,19 @@ class _EventReceiver:
                     del self._interrupted_events[0]
                     os.read(self._pipe_reader, 1)
                     return True
-        return bool(library.roamlink_wait_event(self._handle, timeout_us, pending.pointer))
+        if threading.current_thread() is not threading.main_thread():
+            return bool(library.roamlink_wait_event(self._handle, timeout_us, pending.pointer))
+        # A native wait outlasts a signal, and would take a stored failure that the program, which
+        # the signal's handler ends, never gets. Python's own wait ends at the signal.
+        deadline = time.monotonic() + timeout_us / 1e6
+        while not library.roamlink_wait_event(self._handle, 0, pending.pointer):
+            remaining_s = deadline - time.monotonic()
+            if remaining_s <= 0:
+                return False
+            poller = select.poll()
+            poller.register(self._get_native_descriptor(), select.POLLIN)
+            poller.poll(remaining_s * 1000)
+        return True
 
 
 class Endpoint:
