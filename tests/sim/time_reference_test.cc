@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
 
