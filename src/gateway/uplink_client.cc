@@ -111,8 +111,9 @@ bool UplinkClient::is_slow(const std::optional<GatewayLink>& link) const {
   if (!link) return false;
   // The local hop alone can put a fast uplink above the lower limit, and its replacement too.
   // Between the limits, a link is closed for another only if a call is late.
-  const bool has_lower_limit = link->was_offered_as_slow() &&
-                               (demand_.has_late_calls || !std::ranges::all_of(links_, is_open));
+  const bool has_lower_limit =
+      has_only_late_calls_ || (link->was_offered_as_slow() &&
+                               (demand_.has_late_calls || !std::ranges::all_of(links_, is_open)));
   return link->get_rtt() > (has_lower_limit ? kMaxVoiceUplinkRtt : kMaxVoiceLinkRtt);
 }
 
@@ -205,6 +206,8 @@ void UplinkClient::review_need(const Uplinks& uplinks, const RouteDemand& demand
   const bool lacked_file_route = lacks_file_route();
   demand_ = demand;
   demand_.has_transfers &= uplinks.empty();
+  has_only_late_calls_ = demand.has_calls && !demand.has_timely_calls &&
+                         (has_only_late_calls_ || demand.has_late_calls);
   close_failed_links(now);
   UplinkOffers routes;
   fast_routes_.clear();

@@ -100,7 +100,9 @@ class UplinkClient {
   /// The link that is asked to carry files, and that is not the spare of an idle device.
   std::size_t primary_index_ = 0;
   Need need_ = Need::kNone;
-  bool lacks_voice_route_ = false;  ///< Calls rely on a link that is too slow for them.
+  bool lacks_voice_route_ = false;
+  /// A call was late, and none has been timely since. It outlasts the talkspurt that showed it.
+  bool has_only_late_calls_ = false;  ///< Calls rely on a link that is too slow for them.
   /// The uplinks, own or a gateway's, on which a server has answered.
   UplinkOffers routes_;
   UplinkOffers fast_routes_;            ///< Those that are not too slow for the calls.

@@ -43,6 +43,8 @@ constexpr Duration kFinalSearchAge = 22s;
 // A link that was heard this recently has its NAT mappings.
 constexpr Duration kMaxUnprobedSilence = 2s;
 constexpr std::uint32_t kRoundsPerProbe = 3;
+// A mean RTT that exceeds the base by more shows queues, although no budget may have met one yet.
+constexpr Duration kMaxIdleRttExcess = 15ms;
 // A path that was challenged this recently is not searched, and one challenged within the rotation
 // time ranks behind the others.
 constexpr Duration kMinChallengeSpacing = 40ms;
@@ -260,7 +262,10 @@ void PathChecker::prepare_failover(const PathDemand& demand, TimePoint now) {
     // a proof that it has not requested yet.
     const bool will_need_proof = path->is_relayed() && !path->needs_recent_proof(now) &&
                                  path->needs_recent_proof(now + path->estimate.get_rtt());
-    if (!will_need_proof || path->is_congested(now) || path->limits_voice(now)) continue;
+    const bool is_delayed =
+        path->estimate.get_rtt() > path->estimate.get_base_rtt() + kMaxIdleRttExcess;
+    if (!will_need_proof || is_delayed || path->is_congested(now) || path->limits_voice(now))
+      continue;
     path->requests_proof = true;
     send_challenge(*path, /*is_urgent=*/false, now);
   }

@@ -32,7 +32,10 @@ bool is_full(const Path& path, const PacketSender& sender, TimePoint now) {
 
 /// Returns whether files must leave `path` to voice. `serves_calls` is that of FilePath.
 bool must_yield(const Path& path, const PacketSender& sender, bool serves_calls, TimePoint now) {
-  const bool has_voice = now - path.local->voice_time < kMaxTalkPause;
+  // The file's path may share the peer's link with voice that takes another local link.
+  const bool has_voice = std::ranges::any_of(
+      sender.get_context().links.get_links(),
+      [now](const SupervisedLink* link) { return now - link->voice_time < kMaxTalkPause; });
   if (path.estimate.is_local())
     return has_voice && path.limits_voice(now) && path.is_congested(now);
   // After a move, the calls of other phones arrive before a queue can show them.

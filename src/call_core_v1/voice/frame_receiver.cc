@@ -19,6 +19,10 @@ constexpr Duration kReleaseLead = 20ms;
 constexpr std::array<Duration, 3> kReportMargins{4ms, 48ms, 90ms};
 // For this long after frames have resumed by themselves, jitter or loss explains a first report.
 constexpr Duration kRetractionMemory = 3s;
+// A copy that arrives behind frames that were sent this much later has waited in a queue.
+constexpr Duration kMaxCopyLag = 60ms;
+// The jitter of a few round trips biases the clock offset by up to this much, and more reduce that.
+constexpr Duration kMaxNearMiss = 4ms;
 // The second report covers the active path and every pair of two links at each end.
 constexpr std::size_t kMaxReportCopyCount = 5;
 // Requested feedback leaves this long before the sender stops allowing for its wait.
@@ -54,7 +58,9 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   if (arrival_time > expiry_time && clock.is_bounded()) paths_.record_late_frame(arrival.link, now);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   Path* const active = paths_.get_selector().get_active();
-  if (active != nullptr && clock.needs_round_trip(expiry_time - now))
+  const bool is_near_miss = now > expiry_time && now - expiry_time < kMaxNearMiss &&
+                            frame.age < 1ms && active != nullptr && now >= active->get_spare_time();
+  if (active != nullptr && (is_near_miss || clock.needs_round_trip(expiry_time - now)))
     paths_.request_check(*active, now);
   return true;
 }
@@ -109,6 +115,12 @@ void FrameReceiver::handle_payload(const RealtimePayload& payload, const Arrival
   }
   if ((is_requested && (payload.is_urgent || piggyback_delay == Duration{})) ||
       arrivals_.get_unreported_count() >= kMaxUnreportedCount) {
+    // The reply to a delayed copy would take the reports of the timely route through its queue.
+    const bool has_other_links =
+        arrival.link != frame_arrival_.link || arrival.sender_link != frame_arrival_.sender_link;
+    if (has_other_links && frame_send_time_.since_origin - send_time.since_origin > kMaxCopyLag &&
+        arrivals_.get_unreported_count() > 1)
+      send_feedback(now);
     reply.feedback = arrivals_.make_feedback(now);
     return;
   }

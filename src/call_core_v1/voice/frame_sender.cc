@@ -64,7 +64,8 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, PeerTime send_
   // not count, because its queue may be in the other direction.
   if (payload.feedback->lacks_pair_slack && active != nullptr && !active->estimate.has_queue())
     pair_refusal_time_ = now;
-  if (active != nullptr && active->estimate.has_queue()) {
+  // A group's listener that stops pairing costs the uplink a stream of its own.
+  if (active != nullptr && active->estimate.has_queue() && !calls_.prefers_fan_out(now)) {
     if (payload.feedback->lacks_pair_slack && has_only_transmission_delay(*active, now)) {
       pair_refusal_time_ = now + kDelaySpikeMemory;
     } else if (active->estimate.get_queue_delay() >= kMaxPairTransmissionTime &&
