@@ -5,9 +5,9 @@
 namespace roamlink::sim {
 namespace {
 
-World build_case_world(const std::string& name) {
+World build_case_world(const std::string& name, std::uint64_t seed = 1) {
   return unwrap(build_world(
-      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/" + name + ".toml")), 1));
+      unwrap(load_scenario(ROAMLINK_SIM_TEST_DIRECTORY "/cases/" + name + ".toml")), seed));
 }
 
 Summary run_case(const World& world) {
@@ -15,6 +15,20 @@ Summary run_case(const World& world) {
 }
 
 Summary run_case(const std::string& name) { return run_case(build_case_world(name)); }
+
+/// Returns the most consecutive frames that any stream has lost.
+std::size_t get_max_loss_burst(const RunRecord& record) {
+  std::size_t max_count = 0;
+  for (std::size_t stream = 0; stream < record.call_ends.size(); ++stream) {
+    std::size_t next_index = 0;
+    for (const DeliveredFrame& frame : record.call_ends[stream ^ 1U].deliveries) {
+      max_count = std::max(max_count, frame.index - next_index);
+      next_index = frame.index + 1;
+    }
+    max_count = std::max(max_count, record.call_ends[stream].submit_times.size() - next_index);
+  }
+  return max_count;
+}
 
 class CaseTest : public testing::TestWithParam<std::string> {};
 
@@ -47,6 +61,14 @@ TEST(ThinLinkTest, EmergencyCallDrainsItsOwnQueue) {
                      "populations.phone.links=['lte']", "links.lte.delay_ms=15",
                      "links.lte.uplink_rate_mbit_s=0.052", "calls.pair.emergency_share=1"});
   EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.25);
+}
+
+TEST(UnequalRelaysTest, ListenerWithADistantRequestRelayAcceptsTimelyFrames) {
+  // With these seeds, a receiver that trusts the midpoint of its round trips drops every frame.
+  for (const std::uint64_t seed : {1U, 5U, 11U, 14U}) {
+    const World world = build_case_world("group_loses_near_relay", seed);
+    EXPECT_LE(get_max_loss_burst(run_simulation(world, {}).record), 15U) << "seed " << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, CaseTest,
