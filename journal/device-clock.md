@@ -65,6 +65,17 @@ Late seeds are those of the seed gate's ranges `field` (1,133) and `hidden_clock
 | Letting earlier routes overrule a new one that disagrees | A hidden step at a change of links made frames late for up to 21 s, in 9 of 1,000 fresh seeds against 2 with `ClockOffset`. A recurring RTT of at most 180 ms now lowers the offset: if it includes an outbound queue instead, frames still meet the default deadline. |
 | Capping the estimate at the midpoint of the proven range, always | One packet over a faster route cost a slow path every frame, as in sim-9. |
 
+## Two sites without a common server
+
+`tests/lab/test_distant_sites.py` failed in some runs, with 0.17 and 0.26 of the frames on time. The path takes 70 ms and the pool delays explain 13, so the rest must count at
+10 ms per second of constant RTT. A trace of every round trip showed two causes:
+
+- The ends had chosen different paths of about the same delay, so all feedback was mixed. The symmetric route, which decides, had a sample every 3.6 s, and a sample counts for 1 s at most.
+  The margin needed up to 14 s to fall below 35 ms. The mixed route's constant RTT now counts for the symmetric route of the same path.
+- A reported inbound queue of 15 ms cancelled the whole distance, and the margin rose from 15 to 49 ms. It now cancels only the 5 s by which a report can lag.
+
+Both rules apply only where the delay exceeds the pool delays by 30 ms. More symmetric round trips would also have fixed the first cause, but add to the queue wherever frames are dropped; that was not tried.
+
 ## What has no fix
 
 [bug-known-1-late-frames.md](bug-known-1-late-frames.md#what-has-no-fix) has the argument for a permanent asymmetry and for a step that an equal rise of the delay hides.

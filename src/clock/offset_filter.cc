@@ -17,6 +17,8 @@ constexpr Duration kRouteLifetime = 20s;
 // delay credible. No single round trip counts for more than a second.
 constexpr std::int64_t kTrustDivisor = 100;
 constexpr Duration kMaxSampleInterval = 1s;
+// A link reports a queue within this time.
+constexpr Duration kMaxQueueReportDelay = 5s;
 // Two round trips with opposite queues of equal length look like a step, so an offset must recur.
 constexpr std::uint8_t kMinConfirmationCount = 2;
 
@@ -72,13 +74,14 @@ bool OffsetFilter::Route::shows_step(const OffsetRange& trip_bounds) const {
          get_shift(midpoint) > kRttJitter + 2 * offset_jitter;
 }
 
-void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoint now) {
+void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, bool has_inbound_queue,
+                                         TimePoint now) {
   const Duration rtt = trip_bounds.get_width();
   if (rtt + kRttJitter < min_rtt) {
     idle_delay = rtt / 2;
     confirmation_count = 0;
     has_idle_offset = false;
-    idle_duration = {};
+    idle_duration = unqueued_duration = {};
     is_verified = false;
   }
   if (now != min_rtt_time) second_rtt = std::min(second_rtt, std::max(min_rtt, rtt));
@@ -86,8 +89,11 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   min_rtt = std::min(min_rtt, rtt);
   idle_delay = std::min(idle_delay, rtt / 2);
   if (rtt > min_rtt + kRttJitter) return;
-  if (confirmation_count > 0)
-    idle_duration += std::clamp(now - sample_time, {}, kMaxSampleInterval);
+  if (confirmation_count > 0) {
+    const Duration interval = std::clamp(now - sample_time, {}, kMaxSampleInterval);
+    idle_duration += interval;
+    if (!has_inbound_queue) unqueued_duration += interval;
+  }
   const Duration midpoint = trip_bounds.get_midpoint();
   if (has_idle_offset) {
     offset_jitter = std::max(offset_jitter * 7 / 8, std::min(get_shift(midpoint), kRttJitter));
@@ -98,6 +104,21 @@ void OffsetFilter::Route::update_min_rtt(const OffsetRange& trip_bounds, TimePoi
   if (confirmation_count < kMinConfirmationCount && (confirmation_count == 0 || now != sample_time))
     ++confirmation_count;
   idle_offset = {midpoint, midpoint};
+}
+
+bool OffsetFilter::Route::is_distant(const RouteBaseline& baseline) const {
+  return baseline.may_be_longer && min_rtt / 2 - 2 * kAsymmetryMargin > baseline.max_base_delay;
+}
+
+void OffsetFilter::Route::update_max_base_delay(const RouteBaseline& baseline) {
+  Duration trusted_duration{};
+  if (baseline.may_be_longer && baseline.max_inbound_excess == Duration{}) {
+    trusted_duration = idle_duration;
+  } else if (is_distant(baseline)) {
+    // The reported queue is no part of an RTT that was constant before that queue can have begun.
+    trusted_duration = std::max(unqueued_duration - kMaxQueueReportDelay, Duration{});
+  }
+  max_base_delay = std::min(baseline.max_base_delay, min_rtt) + trusted_duration / kTrustDivisor;
 }
 
 void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
@@ -177,7 +198,7 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
     route.idle_delay = route.min_rtt / 2;  // The step may have passed for a queue.
   }
   route.inbound_route = inbound_route;
-  route.update_min_rtt(bounds, now);
+  route.update_min_rtt(bounds, baseline.max_inbound_excess > Duration{}, now);
   route.sample_time = now;
   // A queue may have drained since its measurement, so each is subtracted from only one round trip.
   if (bounds.get_width() <= route.min_rtt + kRttJitter &&
@@ -187,10 +208,8 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
   }
   if (!baseline.may_be_shorter)
     route.unexplained_delay = std::max(route.unexplained_delay, baseline.max_base_delay);
-  route.max_base_delay = std::min(baseline.max_base_delay, route.min_rtt) +
-                         (baseline.may_be_longer && baseline.max_inbound_excess == Duration{}
-                              ? route.idle_duration / kTrustDivisor
-                              : Duration{});
+  route.update_max_base_delay(baseline);
+  if (route.is_mixed && route.is_distant(baseline)) share_idle_duration(route, baseline);
   route.has_room_for_queue = baseline.may_be_shorter &&
                              baseline.max_base_delay != Duration::max() &&
                              baseline.max_base_delay > route.min_rtt / 2 + 2 * kAsymmetryMargin;
@@ -273,6 +292,18 @@ void OffsetFilter::discard_bounds() {
 std::optional<OffsetEstimate> OffsetFilter::get_estimate(TimePoint now) const {
   if (!estimate_) return std::nullopt;
   return *estimate_ + drift_.get_change(now - update_time_);
+}
+
+void OffsetFilter::share_idle_duration(const Route& mixed_route, const RouteBaseline& baseline) {
+  for (Route& route : routes_) {
+    if (route.key != mixed_route.key || route.is_mixed || !route.is_distant(baseline) ||
+        route.min_rtt > mixed_route.min_rtt + 2 * kAsymmetryMargin) {
+      continue;
+    }
+    route.idle_duration = std::max(route.idle_duration, mixed_route.unqueued_duration);
+    route.unqueued_duration = std::max(route.unqueued_duration, mixed_route.unqueued_duration);
+    route.update_max_base_delay(baseline);
+  }
 }
 
 void OffsetFilter::apply_drift(TimePoint now) {

@@ -108,6 +108,8 @@ class OffsetFilter {
     Duration max_base_delay{};
     /// For how long round trips have taken about `min_rtt`.
     Duration idle_duration{};
+    /// The part of `idle_duration` in which no inbound queue was reported.
+    Duration unqueued_duration{};
     /// The last `max_inbound_excess`, and the base delay that it left of the first round trip after
     /// it.
     std::optional<Duration> inbound_excess;
@@ -136,7 +138,10 @@ class OffsetFilter {
     /// `likely` is the range of the faster routes.
     void compare_with_faster_routes(const OffsetRange& likely);
     void update_held_lower(const OffsetRange& trip_bounds, std::optional<Duration> likely_lower);
-    void update_min_rtt(const OffsetRange& trip_bounds, TimePoint now);
+    void update_min_rtt(const OffsetRange& trip_bounds, bool has_inbound_queue, TimePoint now);
+    /// Returns whether `min_rtt` far exceeds what `baseline` has measured, as between two sites.
+    [[nodiscard]] bool is_distant(const RouteBaseline& baseline) const;
+    void update_max_base_delay(const RouteBaseline& baseline);
     /// `likely` is the filter's range before the round trip.
     void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,
                                 TimePoint now);
@@ -148,6 +153,9 @@ class OffsetFilter {
   [[nodiscard]] OffsetRange get_credible_range() const;
   [[nodiscard]] bool is_step(const Route& route, const OffsetRange& bounds,
                              Duration idle_rtt) const;
+  /// If the two ends send over different paths, nearly all round trips are mixed. Counts the
+  /// constant RTT of `mixed_route` for the symmetric route of its path, unless that is slower.
+  void share_idle_duration(const Route& mixed_route, const RouteBaseline& baseline);
   void apply_drift(TimePoint now);
   Route& ensure_route(const RouteBaseline& baseline);
   /// Precondition: `estimate_` has a value.

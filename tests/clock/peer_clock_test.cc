@@ -55,6 +55,50 @@ TEST(PeerClockTest, QueueThatDistortsEveryRoundTripIsNoBaseDelay) {
   }
 }
 
+/// Runs a call between two sites whose ends send over different paths, so that only every 25th
+/// round trip is symmetric. The links' RTTs to their relays explain 13 ms of each direction.
+void run_distant_call(ClockPair& pair, Duration duration, Duration inbound_delay,
+                      Duration mixed_inbound_delay, Duration reported_queue = {}) {
+  const TimePoint end_time = pair.now + duration;
+  for (int round = 0; pair.now < end_time; ++round) {
+    const bool is_mixed = round % 25 > 1;
+    pair.exchange_packets(70ms, is_mixed ? mixed_inbound_delay : inbound_delay,
+                          {.max_base_delay = 13ms,
+                           .may_be_longer = true,
+                           .max_inbound_excess = reported_queue,
+                           .is_mixed = is_mixed});
+  }
+}
+
+TEST(PeerClockTest, MixedRoundTripsConfirmTheDistanceBetweenSites) {
+  ClockPair pair;
+  run_distant_call(pair, 5s, 70ms, 72ms);
+  EXPECT_LT(pair.measure_max_age(72ms), 110ms);
+  EXPECT_GE(pair.measure_max_age(111ms), 111ms);
+}
+
+TEST(PeerClockTest, LaterQueueKeepsTheConfirmedDistanceBetweenSites) {
+  ClockPair pair;
+  run_distant_call(pair, 10s, 70ms, 72ms);
+  run_distant_call(pair, 4s, 70ms, 72ms, 15ms);
+  EXPECT_LT(pair.measure_max_age(72ms), 110ms);
+}
+
+TEST(PeerClockTest, InitialQueueThatIsReportedLateIsNoDistanceBetweenSites) {
+  ClockPair pair;
+  run_distant_call(pair, 4s, 170ms, 172ms);
+  for (int second = 0; second < 30; ++second) {
+    run_distant_call(pair, 1s, 170ms, 172ms, 40ms);
+    ASSERT_GE(pair.measure_max_age(172ms), 172ms) << second;
+  }
+}
+
+TEST(PeerClockTest, MixedRoundTripsDoNotConfirmASlowerSymmetricRoute) {
+  ClockPair pair;
+  run_distant_call(pair, 15s, 190ms, 72ms);
+  EXPECT_GE(pair.measure_max_age(111ms), 111ms);
+}
+
 TEST(PeerClockTest, RoundTripsWithQueuesInOppositeDirectionsGiveTheOffset) {
   ClockPair pair;
   pair.exchange_packets(155ms, 55ms);
