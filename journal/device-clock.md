@@ -75,6 +75,8 @@ Late seeds are those of the seed gate's ranges `field` (1,133) and `hidden_clock
 - A reported inbound queue of 15 ms cancelled the whole distance, and the margin rose from 15 to 49 ms. It now cancels only the 5 s by which a report can lag.
 
 Both rules apply only where the delay exceeds the pool delays by 30 ms. More symmetric round trips would also have fixed the first cause, but add to the queue wherever frames are dropped; that was not tried.
+In six lab runs with both rules, every stream was audible within 7 s. The seed gate's 774 original seeds gave the same results. `peak_overload` had no late frame at scale 0.0125
+(seeds 9001 and 9002) or 0.05 (9001), and its steady share on time fell by at most 0.003.
 
 ## What has no fix
 
