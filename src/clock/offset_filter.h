@@ -32,6 +32,8 @@ struct RouteBaseline {
   bool is_mixed = false;
   /// The RTT without queues, if it is known from measurements that met none. Otherwise 0.
   Duration idle_rtt{};
+  /// The most by which the request's relay is known to make its direction the longer one.
+  Duration outbound_detour{};
 };
 
 /// Estimates the offset between two clocks from round trips over several routes.

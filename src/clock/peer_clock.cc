@@ -104,6 +104,8 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   }
   is_bounded_ = true;
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
+  if (upper - lower <= filter_.get_estimate(arrival_time_)->proven.get_width() + 2 * kDelayJitter)
+    outbound_detour_ = baseline.outbound_detour;
   record_queue_direction(upper - lower, baseline);
   is_unverified_ = false;
   if (result.is_idle && !baseline.is_mixed) record_idle_trip({lower, upper}, result.is_recurring);
@@ -258,7 +260,7 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
     Duration limit = measured.likely.lower;
     if (measured.likely.get_width() > 2 * kDelayJitter)
       limit = std::max(limit, measured.proven.get_midpoint());
-    if (may_be_asymmetric_) limit += 2 * kDelayJitter;
+    limit += std::max(outbound_detour_ / 2, may_be_asymmetric_ ? 2 * kDelayJitter : Duration{});
     // A step that a device has missed falsifies its proven range too.
     if (limit < proven.lower) proven.lower = measured.proven.lower;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);

@@ -119,6 +119,8 @@ class PeerClock {
   Duration inbound_delay_{};
   TimePoint idle_inbound_end_time_ = kDistantPast;
   Duration unmeasured_queue_{};
+  /// Of the fastest round trips, whose midpoint is too low by up to half of it.
+  Duration outbound_detour_{};
   /// The offset of the current route, while it is below that of the earlier ones. A step at the
   /// change of routes explains that as well as an outbound queue does.
   std::optional<Duration> route_offset_;

@@ -86,6 +86,10 @@ RouteBaseline PathTable::get_baseline(const Path& path) const {
   baseline.may_be_shorter = !path.is_relayed();
   const LinkCandidates& local = path.local->candidates;
   const LinkCandidates* remote = remote_set_.find_link(path.remote->link);
+  if (path.is_relayed() && arrival_relay_ && remote != nullptr && has_same_links) {
+    baseline.outbound_detour =
+        get_outbound_detour(local, *remote, path.remote->binding, *arrival_relay_);
+  }
   if (path.is_relayed() ? has_measured_relay(local, path.remote->binding)
                         : shares_nearest_relays(local, remote)) {
     if (path.is_relayed() && !baseline.is_mixed && link_excess_.inbound_delay == Duration{} &&

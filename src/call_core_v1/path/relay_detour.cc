@@ -47,6 +47,18 @@ std::optional<ReturnDetour> find_return_detour(const LinkCandidates& local,
   return ReturnDetour{*local_delay + *remote_delay, 2 * (*remote_delay - outbound.extra_delay)};
 }
 
+Duration get_outbound_detour(const LinkCandidates& local, const LinkCandidates& remote,
+                             const RelayBinding& outbound, ServerId relay) {
+  const std::optional<ReturnDetour> inbound = find_return_detour(local, remote, outbound, relay);
+  if (!inbound) return {};
+  const Duration detour = has_measured_relay(local, outbound)
+                              ? get_relay_detour(local, outbound) - inbound->to_pool_delays
+                              : -inbound->to_outbound_delay;
+  // The extra delay of each of the two links is rounded down to this unit.
+  constexpr decltype(RelayBinding::extra_delay) kResolution{1};
+  return detour > Duration{} ? detour + 2 * kResolution : Duration{};
+}
+
 bool has_measured_relay(const LinkCandidates& local, const RelayBinding& binding) {
   return find_extra_delay(local, binding.server).has_value();
 }

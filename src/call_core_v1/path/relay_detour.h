@@ -32,6 +32,12 @@ struct ReturnDetour {
                                                              const RelayBinding& outbound,
                                                              ServerId relay);
 
+/// Returns the most by which the way from `local` through `outbound` exceeds the way back through
+/// `relay`. Returns 0 unless the extra delays show that it is longer.
+[[nodiscard]] Duration get_outbound_detour(const LinkCandidates& local,
+                                           const LinkCandidates& remote,
+                                           const RelayBinding& outbound, ServerId relay);
+
 /// Returns whether `local` has measured the relay of `binding`.
 [[nodiscard]] bool has_measured_relay(const LinkCandidates& local, const RelayBinding& binding);
 
