@@ -59,7 +59,9 @@ bool FrameReceiver::insert_frame(const VoiceFrame& frame, const RealtimePayload&
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   Path* const active = paths_.get_selector().get_active();
   const bool is_near_miss = now > expiry_time && now - expiry_time < kMaxNearMiss &&
-                            frame.age < 1ms && active != nullptr && now >= active->get_spare_time();
+                            frame.age < 1ms && active != nullptr &&
+                            now >= active->get_spare_time() &&
+                            active->estimate.get_jitter() < kMaxNearMiss;
   if (active != nullptr && (is_near_miss || clock.needs_round_trip(expiry_time - now)))
     paths_.request_check(*active, now);
   return true;

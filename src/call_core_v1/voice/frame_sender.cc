@@ -22,6 +22,8 @@ constexpr Duration kDelaySpikeMemory = 10s;
 constexpr Duration kMaxPairTransmissionTime = 25ms;
 // The gradient of a queue needs about this long.
 constexpr Duration kMinLevelDuration = 100ms;
+// Longer than most pauses between talkspurts, in which a budget regains its share.
+constexpr Duration kThinLinkMemory = 60s;
 // On a link that limits voice, a needless recovery costs more than a slightly later one.
 constexpr Duration kFullLinkTimeoutMargin = 60ms;
 // The application's next frame is overdue this long after its cadence and jitter allow. This is
@@ -291,8 +293,15 @@ void FrameSender::schedule_first_copy(std::size_t index, const PeerActivity& pee
     add_copy(*previous, paths.front(), plan.copies.front(), transmissions);
   }
   add_copy(frame, paths.front(), plan.copies.front(), transmissions);
-  for (const FrameCopy& copy : std::span(plan.copies).subspan(1))
+  const SupervisedLink& link = *paths.front()->local;
+  // A copy of a large frame can overload a link at once, before its budget reacts again.
+  const bool lacks_room = frame.payload.size() > kMaxPairedFrameSize &&
+                          frame.fallback_payload.empty() &&
+                          now - link.budget.get_decrease_time() < kThinLinkMemory;
+  for (const FrameCopy& copy : std::span(plan.copies).subspan(1)) {
+    if (lacks_room && !copy.is_urgent && paths[copy.path_index]->local == &link) continue;
     add_precaution(frame, previous, paths[copy.path_index], copy, transmissions, now);
+  }
 }
 
 void FrameSender::report_infeasible_frame(const PendingFrame& frame, TimePoint now) {
