@@ -88,12 +88,13 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name,
   if (!record) {
     return tl::unexpected(record.error());
   }
+  // A lease alone proves nothing: a relay route is resumed without an answer from the peer.
   const auto is_reachable = [&](const Json& peer) {
-    return diagnose_peer(name, *record, peer).at("reachable").get<bool>();
+    return !peer.is_null() && peer.at("state") == "connected" &&
+           diagnose_peer(name, *record, peer).at("reachable").get<bool>();
   };
   const auto is_connected = [&](const Json& status) {
-    const Json peer = find_peer_status(status, name);
-    return !peer.is_null() && peer.at("state") == "connected" && is_reachable(peer);
+    return is_reachable(find_peer_status(status, name));
   };
   return wait_for_status(session, is_connected).and_then([&](const Json& status) {
     Json peer = find_peer_status(status, name);
@@ -109,11 +110,8 @@ Result<Json> examine_peer(DeviceSession& session, const std::string& name,
       }
       // Loss suspends all leases for moments, but a peer that answers renews one. The leases from
       // before the measurement prove nothing, because an idle connection is not checked.
-      const auto has_lease = [&](const Json& later_status) {
-        return is_reachable(find_peer_status(later_status, name));
-      };
-      return wait_for_status(session, has_lease).map([&](const Json& later_status) {
-        peer = find_peer_status(later_status, name);
+      return wait_for_status(session, is_connected).map([&](const Json& later_status) {
+        peer = is_connected(later_status) ? find_peer_status(later_status, name) : Json();
         if (!peer.is_null()) peer["loss_ratio"] = measured.at("loss_ratio");
         return diagnose_peer(name, *record, remove_failed_relay_paths(peer, failed_links));
       });
