@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cstdlib>
+
 #include "namespace_test.h"
 #include "platform/io/clock.h"
 #include "platform/network/udp_link.h"
@@ -123,12 +125,21 @@ TEST_F(LinkDiscoveryTest, BeaconArrivesOnlyAtTheSocketOfItsInterface) {
   EXPECT_THAT(receive_datagrams(*observer.links[0].sockets[0].multicast, 0), testing::IsEmpty());
 }
 
+/// The kernel adds that route in the background, after an interface reports its carrier.
+void wait_for_ipv6_multicast_route() {
+  const TimePoint deadline = read_clock() + kWaitTimeout;
+  while (std::system("ip -6 route show table local dev wlan0 | grep -q ff00::/8") != 0) {
+    ASSERT_LT(read_clock(), deadline);
+  }
+}
+
 class SharedHostTest : public LinkDiscoveryTest,
                        public testing::WithParamInterface<std::pair<const char*, const char*>> {};
 
 TEST_P(SharedHostTest, DevicesExchangeBeaconsAndDatagrams) {
   const auto [interface_address, server] = GetParam();
   add_interface("wlan0", interface_address);
+  ASSERT_NO_FATAL_FAILURE(wait_for_ipv6_multicast_route());
   Observer alice({}, server);
   Observer bob({}, server);
   for (Observer* observer : {&alice, &bob}) {
