@@ -128,7 +128,7 @@ TEST_F(LinkDiscoveryTest, BeaconArrivesOnlyAtTheSocketOfItsInterface) {
 /// The kernel adds that route in the background, after an interface reports its carrier.
 void wait_for_ipv6_multicast_route() {
   const TimePoint deadline = read_clock() + kWaitTimeout;
-  while (std::system("ip -6 route show table local dev wlan0 | grep -q ff00::/8") != 0) {
+  while (std::system("PATH=$PATH:/usr/sbin ip -6 route show table local | grep -q ff00::/8") != 0) {
     ASSERT_LT(read_clock(), deadline);
   }
 }
