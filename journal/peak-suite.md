@@ -109,3 +109,61 @@ Zero violations is within reach: with rate control, `peak_elastic` at load 0.1 w
   verdicts of fuzz seeds, whose ceilings are those of release 0.3.0. `peak_three_sites` kills no further server for the same reason: a second incomplete zone would exclude its regions' streams.
 - **A pool restart has no hit streams to speak of,** since relayed streams lose their feasible path. `audio_gap_any_class_ms` counts the pool's outage and leaves out a phone's own.
 - **`--quick` has 250 phones** and takes 67 s on 4 cores. Its gap percentiles rest on 5 to 35 streams in most cases. `full_bitrate_ms` gives 3.8 s for release 0.3.0, where the lab measured 3.7.
+
+## The suite in releases 0.2.0 and 0.3.0
+
+`roamlink-sim run scenarios/CASE.toml --seed 9001`, with transfers. Full scale is one run of
+40,000 phones. The other rows pool three runs of 4,000 (`--scale 0.1 --runs 3`), and their p99 can move by a factor of two with the seeds.
+These seeds were not used for tuning. Times are in ms.
+[scenarios.md](../docs/scenarios.md) describes the cases.
+
+Release 0.3.0, at `--scale 0.1 --runs 3`:
+
+| Case | Talking streams hit | Gap p99 | Gap max | Starting gap p99 | Impaired span p99 | On time | P2 violations | Registration p99 |
+|---|---|---|---|---|---|---|---|---|
+| `peak_elastic` | 514 | 200 | 280 | 80 | 320 | 0.984 | 2,070 | 5,949 |
+| `peak_tower_failure` | 633 | 1,140 | 4,320 | 940 | 3,100 | 0.953 | 1,251 | 5,944 |
+| `peak_nat_rebind` | 1,474 | 440 | 1,040 | 140 | 740 | 0.977 | 1,394 | - |
+
+The three cases also violate `call_stuck` 0, 14 and 1 times, and `peak_tower_failure` delivers two frames up to 2.8 ms late.
+Registration includes the 2 to 6 s for which a phone defers the removal of an address. Release 0.2.0:
+
+| Case | Talking streams hit | Gap p99 | Gap max | Starting gap p99 | Impaired span p99 | On time | P2 violations |
+|---|---|---|---|---|---|---|---|
+| `peak_elastic`, full scale | 1,603 | 180 | 420 | 60 | 420 | 0.9846 | 6,257 |
+| `peak_tower_failure`, full scale | 1,914 | 1,580 | 6,780 | 960 | 2,300 | 0.9643 | 6,273 |
+| `peak_tower_failure` | 625 | 1,360 | 6,380 | 1,260 | 2,780 | 0.9603 | 2,177 |
+| `peak_wifi_failure` | 3,705 | 180 | 560 | 60 | 600 | 0.9872 | 466 |
+| `peak_all_talking` | 5,947 | 120 | 320 | - | 260 | 0.9927 | 239 |
+| `peak_36_pairs` | 551 | 80 | 120 | 40 | 200 | 0.9924 | 33 |
+| `peak_36_pairs_loaded` | 652 | 8,440 | 9,600 | 6,920 | 9,500 | 0.7874 | 4,248 |
+| `peak_nat_rebind` | 1,419 | 480 | 720 | 240 | 780 | 0.9734 | 3,680 |
+| `peak_asymmetric` | 471 | 1,060 | 1,540 | 660 | 1,280 | 0.9611 | 1,576 |
+| `peak_elastic` | 507 | 140 | 260 | 60 | 420 | 0.9847 | 1,761 |
+| `peak_crew_channel` | 783 | 200 | 420 | 180 | 360 | 0.9858 | 855 |
+| `peak_instant` | 488 | 300 | 400 | 60 | 660 | 0.9841 | 1,938 |
+| `peak_small_cells` | 508 | 680 | 2,840 | 460 | 1,000 | 0.9753 | 2,940 |
+| `peak_half_capacity` | 701 | 7,300 | 10,000 | 5,560 | 8,720 | 0.6852 | 13,720 |
+| `peak_two_party` | 1,813 | 640 | 1,800 | 520 | 1,540 | 0.9604 | 17,229 |
+| `peak_tower_returns` | 517 | 180 | 220 | 100 | 340 | 0.9816 | 1,826 |
+| `peak_overload` | 727 | 10,040 | 10,120 | 7,460 | 10,100 | 0.3705 | 5,456 |
+| `peak_overload_fixed` | 993 | 9,080 | 10,120 | 6,300 | 10,080 | 0.4586 | 7,132 |
+| `peak_crew_gateway` | 625 | 220 | 580 | 80 | 700 | 0.9881 | 1,172 |
+
+| At full scale | `peak_elastic` | `peak_tower_failure` |
+|---|---|---|
+| Mean frame size in the fault (bytes) | 45.6 | - |
+| Mean frame size before it | 71.0 | - |
+| Bytes over those of SRTP, in the fault | 1.33 | 1.28 |
+| Reattachment while talking, p99 | 406 | 1,012 |
+| Call setup, p99 | 783 | 2,090 |
+| Bytes for the move of a phone with six silent calls | 985 | 969 |
+| Share of checks in a link's worst second, p99 | 0.25 | 0.31 |
+| Registration, p99 | 201 | 212 |
+
+- **Calls with fixed frames have longer gaps than with 0.1.0 on a link that fills.** At scale 0.1 on other seeds, 0.1.0 had a gap p99 of
+  200 ms in `peak_tower_failure` and 120 in `peak_asymmetric`, because it skipped frames. It was worse in `peak_elastic` (180 ms, 0.974 on time),
+  `peak_small_cells` (2,280, 0.92) and `peak_two_party` (7,400, 0.12); the first section has all cases. Give calls a bitrate range.
+- **From a load of 1.2, and in `peak_36_pairs_loaded`, the move collapses the links,** because retries of checks, bindings and registrations fill them. In `peak_overload` and
+  `peak_overload_fixed`, emergency calls are 0.35 and 0.42 on time. Those two and `peak_half_capacity` also
+  delivered 19 late frames, and `peak_overload_fixed` violated P1 with 3 stray media packets. No other case did either.
