@@ -102,3 +102,21 @@ A missing shard and a crash already failed the gate. These passed it, and now fa
 - A raised ceiling in an export or a shallow clone. `release_ranges.toml` now bounds the ranges, in addition to the history. A ceiling that was
   lowered later can still return to the release's count there.
 - A generator that failed after printing its scenario, and a UBSan report after the summary of a seed with violations.
+
+## Fresh seeds in earlier releases
+
+Release 0.3.0: `roamlink-sim fuzz --seeds FIRST..LAST --list-failures`.
+
+| Scenarios | Seeds | Failing | With 0.2.0 |
+|---|---|---|---|
+| Basic | 700001..710000 | 63 of 10,000 | 94 |
+| With four more phones on unusual networks | 1100000..1101999 | 34 of 2,000 | 60 |
+| Slow uplinks, policers, shared links and distant servers | 3100000..3101999 | 290 of 2,000 | 325 |
+| Group calls | 4100000..4100499 | 19 of 500 | 22 |
+
+Most fail `slow_resume`, `impaired_audio` or `unexplained_loss`. The other failures, nearly all in the third row, are `call_stuck`
+(54 seeds), `slow_recovery` (13), `late_frame` (1) and `transfer_stuck` (3). No seed violated P1, P3 or P4.
+
+These seeds announce each clock step to the phone. With hidden steps, 43 of the 1,002 seeds of the
+[seed gate](../docs/simulator.md#the-seed-gate)'s range `hidden_clock_steps` fail. Two of them, which were selected for it, have late frames beyond
+P2's bounds; the target is none. Within those bounds, the gate's 9,494 runs deliver 2 late frames after a hidden step and 1 on an asymmetric path.
