@@ -11,4 +11,4 @@ CI took 22 to 27 minutes on 32 cores: seven steps in sequence, five builds and c
 
 No check was dropped. The Python tests wait in real time for about 10 minutes, and now bound the total, so it is not yet halved.
 More workers would shorten them, but several lab tests fail when their processes wait for a core: one run that was started in
-the idle class by mistake, on a busy machine, had 28 failures, of which four were real.
+the idle class by mistake, on a busy machine, had 28 failures, of which five were real.
