@@ -31,3 +31,11 @@ The former clock's unit tests of a step at a change of path have no counterpart:
 - Steps of one to three servers' clocks, from 20 ms to 50 years, made no frame late and cost at most 4 frames (`ServerClockTest`).
 - References that were wrong by 100 ms to an hour on a path of 70 ms were ignored and counted. One that is wrong by less than the path's delay contradicts
   nothing: 50 ms made frames late in one direction, and dropped all 500 in the other.
+
+## A second review
+
+The exemption for a masked step required a rise of the delay only by the frame's lateness. It now requires the step's size, as P2 says; the seed gate
+is unchanged by that. The test of a constant asymmetry without time references is an expected failure again, and the intermittent case of fix19-6 runs six times again.
+
+Two weaknesses remain. The exemption also holds if no frame arrives at all. `reboot_servers` in `tests/lab/test_frame_deadline.py` shifts a clock
+that the servers' timestamps no longer use, so only `DeviceClockTest` injects that step.

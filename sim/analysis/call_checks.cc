@@ -61,7 +61,7 @@ class CallChecker {
   }
 
   /// Returns whether a hidden clock step explains the lateness of `frame`, and the delay has been
-  /// higher by as much from that step until the last second.
+  /// higher by the size of that step from then until the last second.
   [[nodiscard]] bool is_step_masked(const DeliveredFrame& frame) const {
     const RunTime time = history_.get_delivery_time(frame);
     const Duration lateness = frame.delay - scenario_.voice.deadline;
@@ -70,7 +70,7 @@ class CallChecker {
           history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
       if (!step.is_hidden || lateness > step.size || earlier_paths.empty()) return false;
       const Duration masking_delay =
-          std::ranges::min(earlier_paths, {}, &TruePath::delay).delay + lateness;
+          std::ranges::min(earlier_paths, {}, &TruePath::delay).delay + step.size;
       const RunTime start_time = step.time + kSimultaneousFaultSpread;
       const Interval interval{start_time, std::max(time - 1s, start_time + kFrameInterval)};
       return has_base_delay(interval, masking_delay) || has_frame_delay(interval, masking_delay);

@@ -144,7 +144,7 @@ def test_call_continues_through_a_distant_relay(lab):
     assert len(listener.get_frames(speaker, start_time, start_time + 3)) >= 135
 
 
-@pytest.mark.parametrize("rate_mbit_s", [0.5, 10])
+@pytest.mark.parametrize("rate_mbit_s", [0.5] * 6 + [10] * 2)
 def test_every_listener_hears_the_owner(lab, fleet, rate_mbit_s):
     """While the group opens, both directions of the owner's link have queues at different times."""
     network = lab.add_lte(profile=replace(LTE, rate_mbit_s=rate_mbit_s))
