@@ -13,3 +13,5 @@ Fixed with the clock of [device-clock.md](device-clock.md). The rest of this ent
   opposite case. The tester's case fails in 0 of 18 runs, against 5 of 12.
 - **Cost:** None measured. The same 203 of 6,500 fresh fuzz seeds fail.
 - **Limit:** If those links go away before such a round trip, the bound recovers as slowly as before.
+
+With the device clock, the group's intermittent case failed again in one of six runs of a full CI run, so that case stays an expected failure.

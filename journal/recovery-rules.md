@@ -106,3 +106,10 @@ The cost: on a device with voice in the last minute, a file almost stops for 4 s
 - **On paths with an RTT above 150 ms, the lease ends before a failover is answered.** Frames are then held at 300 ms, after audio has already resumed.
 - **Pairs trade deadline for capacity.** No fixed margin suits both a thin private link and a tower.
 - **`stalls_after_failover` passes by its seed.** On 135b294, 30 seeds have 24 `unexplained_loss` violations.
+
+## A relay that wins the return of a LAN
+
+`test_better_link_that_appears_or_returns_is_used` failed once. When the Wi-Fi returned, one phone moved to a relay on it just before the direct
+path was confirmed. That path had been answered before the failure, so its gain counted as drift, which needs 60 ms for a minute. A local direct path that
+has failed since its first answer now replaces a relay on the same links with the ordinary hysteresis. The test then passed 16 of 16 runs, and the seed gate passes.
+How often it failed before was not measured.

@@ -7,7 +7,7 @@ import pytest
 
 from lab import LTE, WIFI, WIRED, Direction, Fleet, LinkProfile, Nat
 from tests.known_issues.calls_support import add_agent, connect_call, start_upload
-from tests.known_issues.groups_support import open_group, start_applications
+from tests.known_issues.groups_support import start_applications
 
 DEADLINE_MS = 110
 PROFILE = replace(LTE, delay_ms=30)
@@ -142,27 +142,3 @@ def test_call_continues_through_a_distant_relay(lab):
     start_time = time.monotonic() + 1
     time.sleep(4.3)
     assert len(listener.get_frames(speaker, start_time, start_time + 3)) >= 135
-
-
-@pytest.mark.parametrize("rate_mbit_s", [0.5] * 6 + [10] * 2)
-def test_every_listener_hears_the_owner(lab, fleet, rate_mbit_s):
-    """While the group opens, both directions of the owner's link have queues at different times."""
-    network = lab.add_lte(profile=replace(LTE, rate_mbit_s=rate_mbit_s))
-    phones = [fleet.add_phone(f"p{index}", start=False, lte=lab.add_lte()) for index in range(20)]
-    owner, *listeners = start_applications(
-        [fleet.add_phone("speaker", start=False, lte=network), *phones]
-    )
-    calls = open_group(owner, listeners)
-    time.sleep(8)
-    for _ in range(2):
-        time.sleep(4)
-        start_time = time.monotonic()
-        owner.run_request("start_talking", calls[owner.name], frame_size=40)
-        time.sleep(3.3)
-        owner.run_request("stop_talking", calls[owner.name])
-    late_copy_counts = {
-        each.name: each.run_request("get_stats", calls[each.name])["late_copy_count"]
-        for each in listeners
-        if each.get_delivery_ratio(owner, start_time, start_time + 3) < 0.1
-    }
-    assert late_copy_counts == {}

@@ -346,7 +346,11 @@ void PathSelector::improve_active(TimePoint now) {
     return path.is_healthy(now) && !shares_queue;
   });
   // Paths that were compared at the last change differ by drift, unless they differ a lot.
-  const bool is_drift = now - improvement_time_ < kMinDriftSwitchInterval &&
+  // A relay that answered first when a LAN returned only stands in for the direct path there.
+  const bool ends_detour = active_->is_relayed() && !cheapest->is_relayed() &&
+                           cheapest->has_same_links(*active_) && cheapest->estimate.is_local() &&
+                           cheapest->penalty_end_time > cheapest->first_answer_time;
+  const bool is_drift = !ends_detour && now - improvement_time_ < kMinDriftSwitchInterval &&
                         cheapest->first_answer_time < improvement_time_;
   const Duration hysteresis = is_drift ? kMaxLossCost : kSwitchHysteresis;
   if (get_cost(*cheapest, now) + hysteresis >= get_cost(*active_, now)) return;
