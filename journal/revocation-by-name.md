@@ -84,3 +84,9 @@ so a later rebuild has the higher epoch whatever the earlier pool did. The epoch
   more. The directory now reports a collision as soon as it has both certificates.
 - **A key whose tombstone was never stored (ops4-9).** Only the lost directory had it. The map has the name, so importing the same roster again no longer
   certifies the key. Putting keys into the map would add 8 to 32 bytes per revocation, against an operator who enters a lost phone's key under another name.
+
+## The larger map on a lossy link
+
+Revocations by name made the map of `test_map_is_downloaded_over_a_lossy_link` about four times larger, and that test exceeded its 45 s once. By reading, one second
+without an answer reduced all remaining chunks to 400 bytes, and with hundreds of chunks at 15% loss that happens by chance. A download now returns to large chunks
+once if the chunk before the timeout was large. The whole test then took 29 to 31 s in six runs. Chunks are still requested one at a time.

@@ -69,6 +69,10 @@ bool PoolMapDownload::add_chunk(std::uint64_t epoch, const PoolMapChunk& chunk) 
   const bool is_next_chunk = chunk.offset == bytes_.size() && !chunk.bytes.empty();
   if (is_next_chunk) bytes_.insert(bytes_.end(), chunk.bytes.begin(), chunk.bytes.end());
   if (is_restart || is_next_chunk) unanswered_count_ = 0;
+  // On a path that has just carried a large chunk, a timeout is more likely loss than a small MTU.
+  if (is_next_chunk && std::exchange(was_chunk_large_, chunk.bytes.size() > kSmallChunkSize)) {
+    chunk_size_ = kMaxPoolMapChunkSize;
+  }
   return is_restart || is_next_chunk;
 }
 

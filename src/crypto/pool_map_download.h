@@ -32,8 +32,9 @@ class PoolMapSource {
 class PoolMapDownload {
  public:
   [[nodiscard]] std::uint64_t get_offset() const { return bytes_.size(); }
-  /// Returns the range to request now. After requests went unanswered for a second, the remaining
-  /// chunks fit the smallest supported MTU. A delta from `base` is accepted unless that is null.
+  /// Returns the range to request now. After requests went unanswered for a second, chunks fit the
+  /// smallest supported MTU: only the next one if the last was large, and otherwise all that
+  /// remain. A delta from `base` is accepted unless that is null.
   [[nodiscard]] PoolMapRange start_request(TimePoint now, const PoolMap* base = nullptr);
   /// Returns whether the download advanced. A chunk of another map restarts it.
   bool add_chunk(std::uint64_t epoch, const PoolMapChunk& chunk);
@@ -46,6 +47,7 @@ class PoolMapDownload {
   std::uint64_t total_size_ = 0;
   Bytes bytes_;
   std::uint64_t chunk_size_ = kMaxPoolMapChunkSize;
+  bool was_chunk_large_ = false;
   unsigned unanswered_count_ = 0;
   TimePoint first_unanswered_time_;
 };

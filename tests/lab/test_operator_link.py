@@ -95,7 +95,7 @@ def test_map_is_downloaded_over_a_lossy_link(lab, fleet):
     no_revocations = (fleet.directory / "unverified-revocations").read_bytes()
     for subcommand in ("enroll", "revoke"):
         run_command(operator, fleet.directory, "fleet", subcommand, "--no-publish", *names)
-    # Without tombstones, the only long step is the download of the map of 48 KB.
+    # Without tombstones, the only long step is the download of the map of over 200 KB.
     (fleet.directory / "unverified-revocations").write_bytes(no_revocations)
     run_command(operator, fleet.directory, "pool", "finish")
     operator.wired.set_profile(LinkProfile(delay_ms=25, loss_ratio=0.15))
