@@ -113,3 +113,17 @@ The cost: on a device with voice in the last minute, a file almost stops for 4 s
 path was confirmed. That path had been answered before the failure, so its gain counted as drift, which needs 60 ms for a minute. A local direct path that
 has failed since its first answer now replaces a relay on the same links with the ordinary hysteresis. The test then passed 16 of 16 runs, and the seed gate passes.
 How often it failed before was not measured.
+
+## Direct standbys in groups
+
+The prompt direct check and the direct standby also applied to groups, and broke the control of `test_talkspurt_is_complete`: a speaker on 330 kbit/s with 16 listeners
+had gaps of up to 790 ms. Both now apply only to two-party calls.
+
+| Groups exempt from | That test, two runs each | Failing seeds of the gate's `groups` |
+|---|---|---|
+| Nothing | 0 pass | 12 |
+| The prompt check | 0 pass | 12 |
+| The check and the standby (kept) | 2 pass | 13 |
+| Those and the proofs at a failure | 2 pass | 17, above two ceilings |
+
+The test is sensitive to load: with eight runs side by side, release 0.3.0 failed three of its four.

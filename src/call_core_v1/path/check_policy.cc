@@ -66,12 +66,9 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
       return {now_, first_purpose};
     return {plan_exploration(path), is_first_attempt ? first_purpose : CheckPurpose::kExploration};
   }
-  if (may_replace_pool(path)) {
-    // A group's speaker checks for all its listeners at once, so the link's budget paces it.
-    const bool is_paced =
-        demand_.prefers_fan_out && demand_.is_talking && !selector_.is_recovering();
-    return {plan_exploration(path), is_paced ? CheckPurpose::kExploration : CheckPurpose::kUrgent};
-  }
+  // A group's member would check for all its listeners at once, which fills a thin uplink.
+  if (!demand_.prefers_fan_out && may_replace_pool(path))
+    return {plan_exploration(path), CheckPurpose::kUrgent};
   const CheckPurpose purpose =
       path.unanswered_challenge_count < 2 && selector_.get_active() == nullptr
           ? escalate_purpose(CheckPurpose::kExploration)

@@ -454,8 +454,12 @@ std::optional<Duration> PathSelector::get_standby_cost(const Path& path, TimePoi
   const auto has_same_links = [&](const Path* other) { return other->has_same_links(path); };
   const bool is_only_timely_path = replaces_slow_relays(path) && !has_same_links(active_) &&
                                    std::ranges::none_of(standbys_, has_same_links);
-  // Voice on a relay must survive a failure of the whole pool.
-  const bool replaces_pool = !path.is_relayed() && demand_.has_voice && active_->is_relayed() &&
+  // Voice on a relay must survive a failure of the whole pool. A group's member renews a direct
+  // lease for each listener only while it talks.
+  const bool needs_direct_standby =
+      demand_.prefers_fan_out ? get_fan_out_cost(path) == kUnsharedCost && demand_.is_talking
+                              : !path.is_relayed() && demand_.has_voice;
+  const bool replaces_pool = needs_direct_standby && active_->is_relayed() &&
                              std::ranges::all_of(standbys_, &Path::is_relayed);
   if (!path.is_relayed() && !replaces_pool && !is_only_timely_path &&
       (path.has_same_links(*active_) ||
