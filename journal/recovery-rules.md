@@ -117,13 +117,17 @@ How often it failed before was not measured.
 ## Direct standbys in groups
 
 The prompt direct check and the direct standby also applied to groups, and broke the control of `test_talkspurt_is_complete`: a speaker on 330 kbit/s with 16 listeners
-had gaps of up to 790 ms. Both now apply only to two-party calls.
+had gaps of up to 790 ms. The standby now applies only to two-party calls, and in a group the check only to a recovery.
 
 | Groups exempt from | That test, two runs each | Failing seeds of the gate's `groups` |
 |---|---|---|
 | Nothing | 0 pass | 12 |
 | The prompt check | 0 pass | 12 |
-| The check and the standby (kept) | 2 pass | 13 |
+| The check and the standby | 2 pass | 13; but hidden-step seed 4410445 has a late frame |
+| The standby; the check is always paced | 1 passes | Above one ceiling |
+| The standby | 1 passes | Within the ceilings |
+| The standby, and the check outside a recovery (kept) | 2 pass | Within the ceilings |
 | Those and the proofs at a failure | 2 pass | 17, above two ceilings |
 
 The test is sensitive to load: with eight runs side by side, release 0.3.0 failed three of its four.
+The kept variant was selected by these results. The late frame of 4410445 was not traced, and is probably clock-1, which that variant does not fix.

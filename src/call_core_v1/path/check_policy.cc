@@ -66,8 +66,9 @@ PlannedCheck CheckPolicy::plan_check(const Path& path) const {
       return {now_, first_purpose};
     return {plan_exploration(path), is_first_attempt ? first_purpose : CheckPurpose::kExploration};
   }
-  // A group's member would check for all its listeners at once, which fills a thin uplink.
-  if (!demand_.prefers_fan_out && may_replace_pool(path))
+  // A group's member would check for all its listeners at once, which fills a thin uplink, so it
+  // waits for a failure.
+  if ((!demand_.prefers_fan_out || selector_.is_recovering()) && may_replace_pool(path))
     return {plan_exploration(path), CheckPurpose::kUrgent};
   const CheckPurpose purpose =
       path.unanswered_challenge_count < 2 && selector_.get_active() == nullptr
