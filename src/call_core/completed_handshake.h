@@ -31,6 +31,7 @@ struct CompletedHandshake {
   CandidateExchange paths;
   /// The route of the peer's handshake message, unless it came through a relay.
   std::optional<Route> direct_route;
+  std::uint64_t features = 0;  ///< The bits that both ends have listed.
 };
 
 }  // namespace roamlink

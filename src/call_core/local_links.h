@@ -7,6 +7,7 @@
 
 #include "call_core/core_context.h"
 #include "call_core/local_link.h"
+#include "wire/packet_header.h"
 
 namespace roamlink {
 
@@ -23,6 +24,7 @@ enum class CandidateChange : std::uint8_t {
 struct LinkFeedback {
   TimePoint decrease_time = kDistantPast;  ///< When a queue or a policer last lowered its budget.
   TimePoint timely_time = kDistantPast;    ///< The send time of the last packet that met no queue.
+  float loss_ratio = 0;                    ///< Of recent media, in the worse direction.
 };
 
 /// The device's half of the call core; Channel is the connection's. It owns what belongs to a link
@@ -48,6 +50,9 @@ class LocalLinks {
   LocalLinks& operator=(const LocalLinks&) = delete;
   /// Precondition: no Channel exists.
   ~LocalLinks();
+
+  /// Returns the feature bits that the device lists to relays and peers.
+  [[nodiscard]] static std::uint64_t get_features();
 
   /// For the core's Channel. The type is incomplete outside the core.
   [[nodiscard]] Implementation& get_implementation() { return *implementation_; }
@@ -84,6 +89,12 @@ class LocalLinks {
 
   // Input.
 
+  /// Sees each datagram of `relay` first: consumes a flow report, or removes a trailer. Returns the
+  /// rest, which is empty if nothing is left to handle. Precondition: `route.link` exists.
+  [[nodiscard]] MutableByteView handle_relay_datagram(const Route& route, ServerId relay,
+                                                      MutableByteView datagram, TimePoint now);
+  /// Applies the trailer of the last such datagram, because its packet is authentic or a duplicate.
+  void accept_trailer(const PacketHeader& header, TimePoint now);
   /// Records that an authenticated datagram of a peer or a server arrived.
   /// Precondition: the link exists.
   void record_reception(LinkId id, TimePoint now);

@@ -7,6 +7,8 @@ LocalLinks::LocalLinks(const CoreContext& context, const Sinks& sinks)
 
 LocalLinks::~LocalLinks() = default;
 
+std::uint64_t LocalLinks::get_features() { return 0; }
+
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, bool has_sessions, TimePoint now) {
   implementation_->links.add_link(id, config, now);
   // The sessions of every device that loses one network may move to the same new one.
@@ -52,6 +54,13 @@ TimePoint LocalLinks::get_rebind_time() const { return implementation_->links.ge
 bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
   return implementation_->links.has_overloaded_return(time, now);
 }
+
+MutableByteView LocalLinks::handle_relay_datagram(const Route& /*route*/, ServerId /*relay*/,
+                                                  MutableByteView datagram, TimePoint /*now*/) {
+  return datagram;
+}
+
+void LocalLinks::accept_trailer(const PacketHeader& /*header*/, TimePoint /*now*/) {}
 
 void LocalLinks::record_reception(LinkId id, TimePoint now) {
   implementation_->links.record_reception(*implementation_->links.find_link(id), now);

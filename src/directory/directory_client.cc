@@ -295,6 +295,15 @@ std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
   return implementation_->relays_.find_relay_address(link, server);
 }
 
+const SymmetricKey* DirectoryClient::find_forwarding_key() const {
+  const PoolKeys* keys = implementation_->registry_.get_pool_keys();
+  return keys != nullptr ? &keys->forwarding_key : nullptr;
+}
+
+std::uint32_t DirectoryClient::get_serial() const {
+  return implementation_->context_.get_identity().certificate.serial;
+}
+
 const PoolMap& DirectoryClient::get_pool_map() const {
   return implementation_->registry_.get_pool_map();
 }

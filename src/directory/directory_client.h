@@ -174,6 +174,10 @@ class DirectoryClient {
   [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
   /// Returns the address at which `link` reaches the relay `server`.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  /// Returns the key of flow packets and forward requests, or null if there is no pool key yet.
+  [[nodiscard]] const SymmetricKey* find_forwarding_key() const;
+  /// Returns the serial of the device's certificate.
+  [[nodiscard]] std::uint32_t get_serial() const;
   [[nodiscard]] const PoolMap& get_pool_map() const;
   [[nodiscard]] PoolMapStatus get_pool_map_status() const;
   /// Asks the home relays for their epoch, on every link. Rate-limited; the caller repeats it.
