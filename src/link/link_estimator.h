@@ -1,0 +1,58 @@
+#pragma once
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "base/time_util.h"
+
+namespace roamlink {
+
+/// What one direction of a link, or a direct path, can carry.
+struct LinkLimit {
+  /// The budget of each stream: 0 is the smallest frames in the fewest packets, and 1 the largest
+  /// frames, one per packet. Below 0, to -0.25, is a shortage. At least 0 unless `is_fresh`.
+  float level = 0;
+  Duration queue_delay{};  ///< 0 unless `is_fresh`.
+  Duration jitter{};       ///< The mean change between two delays.
+  Duration threshold{};    ///< A `queue_delay` above it is congestion.
+  Duration stall_delay{};  ///< How long the link has recently held packets back.
+  float loss_ratio = 0;
+  bool is_congested = false;
+  bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
+  std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
+};
+
+/// Removes the clock offset and the base delay from the transit times to or from one far end.
+class TransitBaseline {
+ public:
+  /// Returns the delay above the baseline. `known_queue_delay` applies only to a first sample.
+  Duration add_sample(Duration transit_time, Duration known_queue_delay, TimePoint now);
+  /// Makes the next sample a first one.
+  void restart_baseline();
+
+ private:
+  Duration baseline_{};
+  TimePoint sample_time_ = kDistantPast;
+};
+
+/// Estimates the queue of one direction of a link from packet delays, and derives the budgets.
+class LinkEstimator {
+ public:
+  struct Sample {
+    TimePoint send_time;     ///< On any one clock. Only differences below a second are used.
+    TimePoint arrival_time;  ///< On the local clock: when the sample became known.
+    Duration extra_delay{};  ///< From `TransitBaseline::add_sample`.
+    bool has_voice = false;
+  };
+
+  /// Returns whether the level or the file allowance fell.
+  bool add_sample(const Sample& sample);
+  /// Records that `received_count` of `sent_count` further packets arrived.
+  void record_delivery(std::size_t sent_count, std::size_t received_count, TimePoint now);
+  void record_file_bytes(std::size_t size, TimePoint now);
+  /// Lowers the level to 0 and files to their floor, because other devices may be moving too.
+  void restart_level(TimePoint now);
+  [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
+};
+
+}  // namespace roamlink
