@@ -1,16 +1,21 @@
 #pragma once
-#include <array>
 #include <cstddef>
 #include <optional>
 
 #include "base/time_util.h"
+#include "link/file_allowance.h"
+#include "link/loss_meter.h"
+#include "link/queue_filter.h"
 
 namespace roamlink {
+
+/// The level of the deepest shortage.
+inline constexpr float kMinLevel = -0.25F;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
   /// The budget of each stream: 0 is the smallest frames in the fewest packets, and 1 the largest
-  /// frames, one per packet. Below 0, to -0.25, is a shortage. At least 0 unless `is_fresh`.
+  /// frames, one per packet. Below 0, to `kMinLevel`, is a shortage. At least 0 unless `is_fresh`.
   float level = 0;
   Duration queue_delay{};  ///< 0 unless `is_fresh`.
   Duration jitter{};       ///< The mean change between two delays.
@@ -39,7 +44,9 @@ class TransitBaseline {
 class LinkEstimator {
  public:
   struct Sample {
-    TimePoint send_time;     ///< On any one clock. Only differences below a second are used.
+    /// On the local clock, less any constant. For a received packet, `arrival_time` -
+    /// `extra_delay`.
+    TimePoint send_time;
     TimePoint arrival_time;  ///< On the local clock: when the sample became known.
     Duration extra_delay{};  ///< From `TransitBaseline::add_sample`.
     bool has_voice = false;
@@ -53,6 +60,24 @@ class LinkEstimator {
   /// Lowers the level to 0 and files to their floor, because other devices may be moving too.
   void restart_level(TimePoint now);
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
+
+ private:
+  /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
+  bool decrease_level(Duration excess, TimePoint now);
+  void increase_level(Duration elapsed, TimePoint now);
+  [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
+
+  QueueFilter queue_;
+  LossMeter loss_;
+  FileAllowance files_;
+  float level_ = 0;
+  Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
+  TimePoint decrease_time_ = kDistantPast;
+  TimePoint congestion_end_time_ = kDistantPast;
+  TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
+  TimePoint voice_time_ = kDistantPast;
+  /// When the link was last uncongested, or the level clearly above 0.
+  TimePoint headroom_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

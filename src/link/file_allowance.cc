@@ -1,0 +1,57 @@
+#include "link/file_allowance.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace roamlink {
+namespace {
+
+// 2 kbit/s keeps a transfer alive.
+constexpr double kMinBytesPerS = 250;
+// 40 kbit/s per second.
+constexpr double kIncreaseBytesPerS2 = 5000;
+// A packet at a low rate earns the increase of at most this time.
+constexpr double kMaxIncreaseStepS = 0.5;
+constexpr double kSpikeFactor = 0.7;
+constexpr double kQueueFactor = 0.25;
+// A decrease shows in the delay after about this long.
+constexpr Duration kMinDecreaseInterval = 100ms;
+// Files are unlimited again after this long without a decrease.
+constexpr Duration kLimitDuration = 20s;
+constexpr double kSentRateTimeConstantS = 0.25;
+
+}  // namespace
+
+void FileAllowance::record_bytes(std::size_t size, bool may_grow, TimePoint now) {
+  const auto byte_count = static_cast<double>(size);
+  sent_bytes_per_s_ = get_sent_bytes_per_s(now) + byte_count / kSentRateTimeConstantS;
+  send_time_ = now;
+  if (may_grow && get_bytes_per_s(now))
+    bytes_per_s_ += kIncreaseBytesPerS2 * std::min(byte_count / bytes_per_s_, kMaxIncreaseStepS);
+}
+
+bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
+  if (now - decrease_time_ < kMinDecreaseInterval) return false;
+  const std::optional<double> previous = get_bytes_per_s(now);
+  bytes_per_s_ = std::max(kMinBytesPerS, previous.value_or(get_sent_bytes_per_s(now)) *
+                                             (has_queue ? kQueueFactor : kSpikeFactor));
+  decrease_time_ = now;
+  return previous != bytes_per_s_ && get_sent_bytes_per_s(now) > bytes_per_s_;
+}
+
+void FileAllowance::restart_rate(TimePoint now) {
+  bytes_per_s_ = kMinBytesPerS;
+  decrease_time_ = now;
+}
+
+std::optional<double> FileAllowance::get_bytes_per_s(TimePoint now) const {
+  if (now - decrease_time_ >= kLimitDuration) return std::nullopt;
+  return bytes_per_s_;
+}
+
+double FileAllowance::get_sent_bytes_per_s(TimePoint now) const {
+  if (send_time_ == kDistantPast) return 0;
+  return sent_bytes_per_s_ * std::exp(-to_seconds(now - send_time_) / kSentRateTimeConstantS);
+}
+
+}  // namespace roamlink

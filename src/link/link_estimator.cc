@@ -1,0 +1,148 @@
+#include "link/link_estimator.h"
+
+#include <algorithm>
+
+namespace roamlink {
+namespace {
+
+// The baseline rises by one part in this many of the elapsed time: two clocks of 100 ppm each.
+constexpr int kDriftDivisor = 5000;
+// After this long, the drift may be half of the least threshold.
+constexpr Duration kMaxBaselineAge = 10s;
+
+// A decrease shows in the delay after about this long.
+constexpr Duration kMinDecreaseInterval = 100ms;
+// A decrease takes this fraction of the level, and all of it at about the given excess.
+constexpr float kMinDecrease = 0.15F;
+constexpr float kFullDecreaseExcessMs = 12;
+// A link stays congested for this long per millisecond of excess, and once more.
+constexpr Duration kCongestionPerExcessMs = 1s;
+constexpr Duration kMaxCongestionDuration = 20s;
+
+// A shortage needs a queue of this excess, after the level has been this low for this long.
+constexpr Duration kMinShortageExcess = 2ms;
+constexpr float kMaxShortageEntryLevel = 0.1F;
+constexpr Duration kShortageEntryDelay = 300ms;
+// As `kMinDecrease` and `kFullDecreaseExcessMs`, of 1 + level.
+constexpr float kMinShortageDecrease = 0.1F;
+constexpr float kFullShortageExcessMs = 100;
+constexpr float kShortageRecoveryPerS = 0.25F;
+
+constexpr float kFastIncreasePerS = 1;
+// Near congestion a stream's bytes grow by this fraction. At level 0 they are 0.4 of their range.
+constexpr float kSlowIncreasePerS = 0.08F;
+constexpr float kFloorInLevels = 0.4F;
+// How long one delayed packet keeps the increase slow.
+constexpr Duration kSpikeMemory = 1s;
+// A sample vouches for at most the longest interval between two reports.
+constexpr Duration kMaxIncreaseStep = 160ms;
+
+// A policer builds no queue, so its loss counts as this excess.
+constexpr Duration kPolicerExcess = 4ms;
+// Files yield on a link that has carried voice within this time, which exceeds most pauses.
+constexpr Duration kVoiceMemory = 60s;
+
+}  // namespace
+
+Duration TransitBaseline::add_sample(Duration transit_time, Duration known_queue_delay,
+                                     TimePoint now) {
+  const Duration age = now - sample_time_;
+  baseline_ = age > kMaxBaselineAge ? transit_time - known_queue_delay
+                                    : std::min(transit_time, baseline_ + age / kDriftDivisor);
+  sample_time_ = now;
+  return transit_time - baseline_;
+}
+
+void TransitBaseline::restart_baseline() { sample_time_ = kDistantPast; }
+
+bool LinkEstimator::add_sample(const Sample& sample) {
+  const TimePoint now = sample.arrival_time;
+  const Duration silence = now - voice_time_;
+  if (silence > kMaxSampleAge) level_ = 0;
+  if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
+  if (level_ > kMaxShortageEntryLevel || !is_congested(now)) headroom_time_ = now;
+
+  const bool is_spike = queue_.add_sample(sample.send_time, sample.extra_delay, now);
+  const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
+  bool has_decreased = false;
+  if (is_spike) {
+    spike_time_ = now;
+    if (now - voice_time_ < kVoiceMemory || files_.get_bytes_per_s(now))
+      has_decreased = files_.decrease_rate(excess > Duration{}, now);
+  }
+  if (excess > Duration{}) {
+    has_decreased |= decrease_level(excess, now) && silence <= kMaxSampleAge;
+  } else if (sample.has_voice && silence <= kMaxSampleAge) {
+    increase_level(std::clamp(silence, Duration{}, kMaxIncreaseStep), now);
+  }
+  return has_decreased;
+}
+
+bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
+  const auto excess_ms = static_cast<float>(to_milliseconds(excess));
+  const auto duration =
+      std::chrono::duration_cast<Duration>(kCongestionPerExcessMs * (excess_ms + 1));
+  congestion_end_time_ =
+      std::max(congestion_end_time_, now + std::min(duration, kMaxCongestionDuration));
+  const Duration interval = now - decrease_time_;
+  const bool is_draining =
+      interval < kMaxSampleAge && queue_.get_queue_delay() < decrease_queue_delay_;
+  if (interval < kMinDecreaseInterval || is_draining) return false;
+
+  float level = level_;
+  if (level > 0) level *= std::max(0.F, 1 - kMinDecrease - excess_ms / kFullDecreaseExcessMs);
+  if (now - headroom_time_ > kShortageEntryDelay && excess > kMinShortageExcess) {
+    const float factor = 1 - kMinShortageDecrease - excess_ms / kFullShortageExcessMs;
+    level = std::max(kMinLevel, (1 + std::min(level, 0.F)) * factor - 1);
+  }
+  if (level == level_) return false;
+  level_ = level;
+  decrease_time_ = now;
+  decrease_queue_delay_ = queue_.get_queue_delay();
+  return true;
+}
+
+void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
+  float slope = kFastIncreasePerS;
+  if (level_ < 0) {
+    slope = kShortageRecoveryPerS;
+  } else if (is_congested(now) || now - spike_time_ < kSpikeMemory) {
+    slope = kSlowIncreasePerS * (kFloorInLevels + level_);
+  }
+  level_ = std::min(1.F, level_ + slope * static_cast<float>(to_seconds(elapsed)));
+}
+
+void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received_count,
+                                    TimePoint now) {
+  if (!loss_.record_delivery(sent_count, received_count, level_ <= kMaxShortageEntryLevel, now))
+    return;
+  // Loss alone is no shortage: refusing talkspurts would not repair a bad radio.
+  headroom_time_ = now;
+  decrease_level(kPolicerExcess, now);
+  if (now - voice_time_ < kVoiceMemory) files_.decrease_rate(/*has_queue=*/true, now);
+}
+
+void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
+  files_.record_bytes(size, !is_congested(now), now);
+}
+
+void LinkEstimator::restart_level(TimePoint now) {
+  level_ = std::min(level_, 0.F);
+  files_.restart_rate(now);
+}
+
+LinkLimit LinkEstimator::get_limit(TimePoint now) const {
+  const bool is_fresh = queue_.is_fresh(now);
+  const float level = now - voice_time_ > kMaxSampleAge ? std::min(level_, 0.F) : level_;
+  return {.level = is_fresh ? level : std::max(level, 0.F),
+          .queue_delay = is_fresh ? queue_.get_queue_delay() : Duration{},
+          .jitter = queue_.get_jitter(),
+          .threshold = queue_.get_threshold(),
+          .stall_delay = queue_.get_stall_delay(now),
+          .loss_ratio = loss_.get_loss_ratio(now),
+          .is_congested = is_congested(now),
+          .is_fresh = is_fresh,
+          .file_bytes_per_s = files_.get_bytes_per_s(now)};
+}
+
+}  // namespace roamlink
