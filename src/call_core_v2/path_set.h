@@ -1,0 +1,123 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "call_core/channel.h"
+#include "call_core_v2/link_table.h"
+#include "call_core_v2/path_types.h"
+#include "wire/hop_messages.h"
+#include "wire/realtime_payload.h"
+
+namespace roamlink::v2 {
+
+/// A probe or a challenge that `path` needs.
+struct DueCheck {
+  PathId path{};
+  Priority priority{};
+  bool is_probe = false;  ///< An empty flow packet. Otherwise, a full packet with a challenge.
+  /// The packet sets `RealtimePayload::requests_challenge`, for hole punching.
+  bool requests_challenge = false;
+};
+
+/// What the next packet on a relayed path needs. `flow` is set if the short form is allowed.
+struct FlowHeader {
+  HopId hop{};
+  std::optional<FlowId> flow;
+  std::optional<Handover> handover;
+};
+
+/// A challenge that awaits its response.
+struct SentChallenge {
+  PathId path{};
+  TimePoint send_time;
+};
+
+/// The paths of one connection, their states and leases, and the checks that they need.
+///
+/// A relayed path is a local link and a relay of the peer. It has a lease from the handshake on. A
+/// direct path is a local link and an address, and has a lease for 5 s from an answered challenge.
+/// Keepalives and the search in a hold belong to the Channel, which sends them as challenges.
+///
+/// Methods accept the id of a path that no longer exists. Performs no I/O and reads no clock.
+class PathSet final : public FlowObserver {
+ public:
+  PathSet(const CoreContext& context, LinkTable& links, DeviceId peer, Channel::Owner& owner,
+          TimePoint now);
+  PathSet(const PathSet&) = delete;
+  PathSet& operator=(const PathSet&) = delete;
+  ~PathSet();
+
+  // Changes of either device.
+
+  /// Applies `set` unless its version is already known.
+  void set_peer_candidates(CandidateSet set, TimePoint now);
+  /// See `Channel::add_hint`.
+  void add_hint(const SocketAddress& address, std::optional<LinkId> link);
+  /// `min_deadline` is the shortest deadline of the connection's calls, or zero without any.
+  void set_activity(Activity activity, Duration min_deadline, TimePoint now);
+  /// Names the path that carries the frames, whose lease is then renewed and whose link measured.
+  void set_primary(std::optional<PathId> path);
+  /// Applies a change of the local links, the candidate set or the pool map.
+  void handle_local_change(TimePoint now);
+  /// Retries the failed paths of `link`.
+  void handle_link_update(LinkId link);
+  void handle_link_removal(LinkId link);
+
+  // Answers.
+
+  void handle_flow_report(const FlowReport& report, TimePoint now) override;
+  /// Returns the challenge that a response answers. `handle_payload` consumes it.
+  [[nodiscard]] std::optional<SentChallenge> find_challenge(ChallengeToken token) const;
+  /// Applies the responses, the feedback and the challenge of a full packet; the caller sends the
+  /// response. Returns the path back to its source: the direct one, or one through a relay of the
+  /// peer, from the arrival link if possible.
+  std::optional<PathId> handle_payload(const IncomingPacket& packet, const RealtimePayload& payload,
+                                       TimePoint now);
+  /// The peer has acknowledged a file packet that was sent on `path` at `send_time`.
+  void record_answer(PathId path, TimePoint send_time, TimePoint now);
+  /// The peer has stopped acknowledging the file packets of `path`.
+  void record_timeout(PathId path, TimePoint now);
+
+  // For PacketBuilder.
+
+  /// The speaker's only check of P1.
+  [[nodiscard]] bool may_send_media(PathId path, TimePoint now) const;
+  /// Returns whether the next media on `path` must request a flow report or, if direct, feedback.
+  [[nodiscard]] bool needs_report(PathId path, bool is_primary, TimePoint now) const;
+  /// Opens the flow of a relayed path if needed. Returns nothing if that fails.
+  [[nodiscard]] std::optional<FlowHeader> prepare_flow(PathId path, FlowOptions options,
+                                                       TimePoint now);
+  /// The caller must send the token on `path` and nowhere else.
+  [[nodiscard]] ChallengeToken create_challenge(PathId path, TimePoint now);
+  /// Call for every flow packet, probes included, and for every packet on a direct path.
+  /// A flow packet's hop time must be that of `now`.
+  void record_packet(PathId path, std::optional<std::uint64_t> realtime_number, bool has_media,
+                     bool requests_report, TimePoint now);
+  /// Returns the send time of a logged realtime packet, for `PeerClock::record_outbound`.
+  [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
+  /// Valid after `advance`. A check stays due until its packet is recorded or its challenge
+  /// created.
+  [[nodiscard]] std::span<const DueCheck> get_due_checks() const;
+
+  // Timers and results.
+
+  void advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Returns all paths by ascending cost. Valid until the next call of any PathSet on this thread.
+  [[nodiscard]] std::span<const PathSnapshot> get_snapshots(TimePoint now);
+  [[nodiscard]] std::optional<PathSnapshot> find_snapshot(PathId path, TimePoint now) const;
+  /// Returns the path for a packet without media: the primary or the cheapest that may work.
+  [[nodiscard]] std::optional<PathId> find_control_path(TimePoint now) const;
+  /// Returns the path that leads back to the source of `packet`, if that is direct and known.
+  [[nodiscard]] std::optional<PathId> find_reverse_path(const IncomingPacket& packet) const;
+  [[nodiscard]] std::vector<PathStatus> get_statuses(TimePoint now) const;
+  /// Returns when the peer, and not only a relay, last answered; or `kDistantPast`.
+  [[nodiscard]] TimePoint get_answer_time() const;
+  [[nodiscard]] const CandidateSet& get_peer_candidates() const;
+};
+
+}  // namespace roamlink::v2

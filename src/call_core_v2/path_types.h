@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include "base/ids.h"
+#include "base/time_util.h"
+#include "roamlink/address.h"
+#include "roamlink/link.h"
+
+namespace roamlink::v2 {
+
+enum class PathState : std::uint8_t {
+  kUnvalidated,  ///< Relayed and not in use, or direct without a lease.
+  kValidating,   ///< The first request is not yet answered, and not overdue.
+  kUsable,
+  kSuspect,  ///< An answer is overdue, the link is not up, or the relay cannot deliver.
+  kFailed,   ///< Suspect for too long. An answer makes it usable again.
+};
+
+enum class PathKind : std::uint8_t {
+  kLocal,  ///< Direct, on a LAN or mesh.
+  kDirect,
+  kRelayed,
+};
+
+/// What a connection carries, in ascending order of its demand on paths.
+enum class Activity : std::uint8_t {
+  kIdle,    ///< No session.
+  kSilent,  ///< Sessions, but this end sends no media.
+  kTransferring,
+  kTalking,
+};
+
+struct PathSnapshot {
+  PathId id{};
+  PathKind kind{};
+  PathState state{};
+  LinkId link{};
+  std::variant<ServerId, SocketAddress> far_end;
+  std::optional<LinkId> remote_link;  ///< Absent if the relay selects it, or if it is unknown.
+  bool may_send_media = false;
+  bool is_congested = false;
+  bool has_remote_standby = false;
+  bool is_metered = false;  ///< At either end.
+  /// The worst of the uplink, the path and the peer's downlink.
+  float level = 0;
+  float loss_ratio = 0;
+  /// One way, end to end.
+  Duration base_delay{};
+  Duration queue_delay{};
+  Duration jitter{};
+  Duration cost{};
+  std::size_t header_size = 0;  ///< From IP to the tag.
+  /// When the path last became suspect; `kNever` unless it is suspect or has failed.
+  TimePoint suspect_time = kNever;
+  TimePoint answer_time = kDistantPast;  ///< When the last answer arrived.
+};
+
+}  // namespace roamlink::v2
