@@ -28,6 +28,10 @@ class CallRate {
   [[nodiscard]] bool admit_frame(const Context& context, float share, TimePoint now);
   /// Refuses the rest of the talkspurt and tells the application, unless it is refused already.
   void refuse_talkspurt(const Context& context, TimePoint now);
+  /// Makes the next `refuse_talkspurt` tell the application again.
+  void end_refusal() { refusal_end_time_ = kDistantPast; }
+  /// Tells the application the bitrate of `share`, if that has changed enough.
+  void report_bitrate(const Context& context, float share);
   /// Records the links that the call's frames take. A refusal ends when they change.
   void set_links(std::uint32_t local_generation, LinkId remote_link);
   /// Returns whether the peer may be too far behind `sequence` to expand its truncated value.
@@ -40,8 +44,6 @@ class CallRate {
   std::uint64_t handle_report(CallId call, const ReceptionReport& report, EventQueue& events);
 
  private:
-  void report_bitrate(const Context& context, float share);
-
   TimePoint frame_time_ = kDistantPast;
   TimePoint talkspurt_time_ = kDistantPast;
   TimePoint refusal_end_time_ = kDistantPast;

@@ -60,7 +60,8 @@ void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
   }
   std::erase_if(frames_, [&](const PendingFrame& frame) {
     if (now < frame.deadline || (frame.is_new && !frame.has_waited(now))) return false;
-    CallState* call = frame.packet_numbers.empty() ? calls.find_call(frame.call) : nullptr;
+    const bool is_sent = frame.is_sent || !frame.packet_numbers.empty();
+    CallState* call = is_sent ? nullptr : calls.find_call(frame.call);
     if (call != nullptr) ++call->stats.unsent_frame_count;
     return true;
   });

@@ -19,6 +19,7 @@ struct PendingFrame {
   bool ends_talkspurt = false;
   bool is_new = true;         ///< No path has been sought for it yet.
   bool is_scheduled = false;  ///< A path was found for it.
+  bool is_sent = false;       ///< It left, although `packet_numbers` may be empty.
   bool is_deferred = false;   ///< It waits for the next frame, to share its packet.
   bool awaits_copy = false;   ///< Its copy waits for the next frame's.
   bool precedes_pair = false;

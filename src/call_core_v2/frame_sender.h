@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "call_core_v2/admission.h"
+#include "call_core_v2/packet_builder.h"
+#include "call_core_v2/scheduling.h"
+
+namespace roamlink::v2 {
+
+/// Applies admission and the plans of scheduling.h to the frames of one connection. Every frame is
+/// either passed to the builder, or counted as refused or unsent. Methods are those of Channel.
+class FrameSender {
+ public:
+  FrameSender(const CoreContext& context, const Channel::Sessions& sessions, LinkTable& links,
+              PathSet& paths, PacketBuilder& builder);
+
+  [[nodiscard]] bool admit_frame(CallState& call, CallRate::Context context, TimePoint now);
+  /// Updates the plan, also without frames, and sends the frames that are due. `peer_margin` is
+  /// what the peer is expected to subtract from deadlines. With `ignores_packing`, no frame waits.
+  void send_frames(Duration peer_margin, bool ignores_packing, TimePoint now);
+  /// Precondition: `payload` has feedback.
+  void handle_feedback(const RealtimePayload& payload, TimePoint now);
+  /// Returns the share for which `allocate_bitrate` gives the planned frame size of a stream of 20
+  /// to 80 bytes.
+  [[nodiscard]] float get_share(TimePoint now) const;
+  [[nodiscard]] const PathPlan& get_plan() const { return plan_; }
+  [[nodiscard]] TimePoint get_next_timeout() const { return send_time_; }
+
+ private:
+  using FrameList = absl::InlinedVector<const PendingFrame*, 8>;
+
+  /// The state of a call on which this end has submitted a frame.
+  struct Stream {
+    CallId call{};
+    Admission admission;
+    PacketHistory history;
+    std::optional<LinkId> link;  ///< Of the primary at the last frame.
+  };
+
+  [[nodiscard]] Stream& get_stream(CallId call);
+  [[nodiscard]] std::optional<PathSnapshot> find_primary(TimePoint now) const;
+  [[nodiscard]] float get_share(const std::optional<PathSnapshot>& primary, TimePoint now) const;
+  /// Returns the needs of the most demanding call.
+  [[nodiscard]] StreamNeeds get_connection_needs(TimePoint now) const;
+  [[nodiscard]] StreamNeeds get_call_needs(const CallState& call, std::size_t frame_size,
+                                           TimePoint now) const;
+  void update_plan(TimePoint now);
+  void send_call_frames(CallState& call, const PathSnapshot& primary, bool ignores_packing,
+                        TimePoint now);
+  /// Sends `frames` after `repeated_count` of the sent frames before them, if there are that many.
+  void send_packet(CallState& call, std::span<const PendingFrame* const> frames,
+                   std::size_t repeated_count, Duration next_interval, TimePoint now);
+  /// Raises a DeadlineUnreachableEvent once the working `primary` has been too slow for long.
+  void check_deadline(CallState& call, const PendingFrame& frame, const PathSnapshot& primary);
+
+  const Tuning& tuning_;
+  Channel::Sessions sessions_;
+  LinkTable& links_;
+  PathSet& paths_;
+  PacketBuilder& builder_;
+  std::vector<Stream> streams_;
+  PathPlan plan_;
+  TimePoint send_time_ = kNever;  ///< Of the next incomplete packet.
+  Duration expected_margin_{};
+  Duration reported_margin_{};
+  std::optional<Duration> reported_slack_;
+  TimePoint feedback_time_ = kDistantPast;
+};
+
+}  // namespace roamlink::v2

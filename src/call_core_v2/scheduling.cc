@@ -1,0 +1,275 @@
+#include "call_core_v2/scheduling.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace roamlink::v2 {
+namespace {
+
+// A path replaces the primary if it is this much cheaper, which is more than jitter explains.
+constexpr Duration kSwitchMargin = 10ms;
+// With less slack through the relay, a direct path is used although its link is congested.
+constexpr Duration kMinRelayedSlack = 20ms;
+
+constexpr std::uint8_t kMaxFramesPerPacket = 3;
+// For larger frames, the headers that packing saves are not worth its delay.
+constexpr std::size_t kMaxPackedFrameSize = 200;
+// Packing leaves this much of the deadline for a queue, and this many times the jitter.
+constexpr Duration kPackingReserve = 6ms;
+constexpr double kPackingJitterFactor = 2.5;
+// A frame that is this late for its packet has probably never been submitted.
+constexpr Duration kLateFrameMargin = 1500us;
+// A measured queue may consist of this many times the jitter.
+constexpr int kQueueJitterFactor = 3;
+// One packet in this time leaves although it will be late, so that the end of the queue shows.
+constexpr Duration kMinMeasurementInterval = 100ms;
+// A LAN or mesh has bytes to spare. Two repeats cover a burst of 40 ms.
+constexpr float kMaxLocalLossRatio = 0.01F;
+constexpr std::uint8_t kLocalRepeatCount = 2;
+
+/// In the order of preference.
+enum class Health : std::uint8_t { kTimely, kSlow, kSuspect, kFailed };
+/// In the order of preference, among paths of equal health.
+enum class Preference : std::uint8_t { kLocal, kDirect, kPreferredLink, kOtherLink, kCostlyDirect };
+
+bool is_suspect(const PathSnapshot& path) {
+  return path.state == PathState::kSuspect || path.state == PathState::kFailed;
+}
+
+Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
+  return needs.deadline - path.base_delay - path.queue_delay;
+}
+
+/// The inputs of one `select_paths`.
+class PathSelection {
+ public:
+  PathSelection(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
+                const StreamNeeds& needs)
+      : paths_(paths), links_(links), needs_(needs) {
+    const PathSnapshot* relayed = find_best([](const PathSnapshot& path) {
+      return path.kind == PathKind::kRelayed && !is_suspect(path);
+    });
+    has_relayed_slack_ = relayed != nullptr && get_slack(*relayed, needs) >= kMinRelayedSlack;
+  }
+
+  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current) const {
+    const PathSnapshot* best = find_best([](const PathSnapshot&) { return true; });
+    if (current == nullptr || !current->may_send_media) return best;
+    if (current->state == PathState::kSuspect && is_link_up(current->link)) {
+      // The link, the relay or the listener may have failed, and only an answer tells which.
+      const PathSnapshot* answered = find_best([&](const PathSnapshot& path) {
+        return path.state == PathState::kUsable && path.answer_time >= current->suspect_time;
+      });
+      return answered != nullptr ? answered : current;
+    }
+    return get_rank(*best, kSwitchMargin) < get_rank(*current) ? best : current;
+  }
+
+  /// Returns the link on another radio than `primary` that would take over, or null.
+  [[nodiscard]] const LinkSnapshot* find_standby_link(const PathSnapshot& primary) const {
+    const auto link = std::ranges::find_if(links_, [&](const LinkSnapshot& each) {
+      return each.id != primary.link && each.role <= LinkRole::kStandby &&
+             each.state != LinkState::kDown;
+    });
+    return link == links_.end() ? nullptr : &*link;
+  }
+
+  /// Prefers the relay of `primary`, which removes the duplicates, and then any relay.
+  [[nodiscard]] const PathSnapshot* find_copy_path(const PathSnapshot& primary, LinkId link) const {
+    const PathSnapshot* best = nullptr;
+    const auto get_order = [&](const PathSnapshot& path) {
+      return std::tuple(path.state == PathState::kFailed, path.far_end != primary.far_end,
+                        path.kind != PathKind::kRelayed, is_suspect(path));
+    };
+    for (const PathSnapshot& path : paths_) {
+      if (path.link != link || path.id == primary.id || !path.may_send_media ||
+          path.base_delay > needs_.deadline) {
+        continue;
+      }
+      if (best == nullptr || get_order(path) < get_order(*best)) best = &path;
+    }
+    return best != nullptr && best->state != PathState::kFailed ? best : nullptr;
+  }
+
+ private:
+  template <typename Predicate>
+  [[nodiscard]] const PathSnapshot* find_best(Predicate is_candidate) const {
+    const PathSnapshot* best = nullptr;
+    for (const PathSnapshot& path : paths_) {
+      if (!path.may_send_media || !is_candidate(path)) continue;
+      if (best == nullptr || get_rank(path) < get_rank(*best)) best = &path;
+    }
+    return best;
+  }
+
+  [[nodiscard]] std::tuple<Health, Preference, Duration> get_rank(const PathSnapshot& path,
+                                                                  Duration penalty = {}) const {
+    const Health health = get_health(path);
+    // Of paths that are all too slow, the fastest is best.
+    const Preference preference = health == Health::kSlow ? Preference{} : get_preference(path);
+    return {health, preference, path.cost + penalty};
+  }
+
+  [[nodiscard]] Health get_health(const PathSnapshot& path) const {
+    if (path.state == PathState::kFailed) return Health::kFailed;
+    if (path.state == PathState::kSuspect) return Health::kSuspect;
+    return get_slack(path, needs_) >= Duration{} ? Health::kTimely : Health::kSlow;
+  }
+
+  [[nodiscard]] Preference get_preference(const PathSnapshot& path) const {
+    if (path.kind == PathKind::kLocal) return Preference::kLocal;
+    if (path.kind == PathKind::kDirect) {
+      const bool is_costly = path.is_congested && has_relayed_slack_;
+      return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
+    }
+    const bool is_preferred = !links_.empty() && links_.front().id == path.link;
+    return is_preferred ? Preference::kPreferredLink : Preference::kOtherLink;
+  }
+
+  [[nodiscard]] bool is_link_up(LinkId id) const {
+    const auto link = std::ranges::find(links_, id, &LinkSnapshot::id);
+    return link != links_.end() && link->state == LinkState::kUp;
+  }
+
+  std::span<const PathSnapshot> paths_;
+  std::span<const LinkSnapshot> links_;
+  const StreamNeeds& needs_;
+  bool has_relayed_slack_ = false;
+};
+
+/// Returns whether a working primary has a copy on a standby for which `has_room` holds.
+bool sends_steady_copy(const StreamNeeds& needs, const Tuning& tuning, bool has_room) {
+  switch (tuning.redundancy_mode) {
+    case RedundancyMode::kSinglePath:
+    case RedundancyMode::kRepeatPrevious:
+      return needs.is_emergency;
+    case RedundancyMode::kAlwaysDuplicate:
+      return true;
+    default:
+      return needs.is_emergency || has_room;
+  }
+}
+
+void add_copies(const PathSelection& selection, const PathSnapshot& primary,
+                const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
+  const auto add_copy = [&](const PathSnapshot* path) {
+    if (path != nullptr) plan.copies.push_back(path->id);
+  };
+  const bool is_confirmed = primary.state == PathState::kUsable;
+  const bool is_local = primary.kind == PathKind::kLocal;
+  const LinkSnapshot* standby = selection.find_standby_link(primary);
+  if (standby != nullptr &&
+      (!is_confirmed || sends_steady_copy(needs, tuning, standby->takes_copies && !is_local))) {
+    add_copy(selection.find_copy_path(primary, standby->id));
+  }
+  // A relay on the primary's own link replaces a failed relay, or reaches the listener's standby.
+  const bool covers_listener =
+      primary.kind == PathKind::kDirect && plan.copies.empty() &&
+      sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
+  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested)) {
+    const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
+    if (path != nullptr && !is_suspect(*path)) add_copy(path);
+  }
+}
+
+std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
+                                       const Tuning& tuning) {
+  if (needs.is_emergency || !tuning.pairs_frames || needs.min_frame_size > kMaxPackedFrameSize)
+    return 1;
+  Duration slack = needs.deadline - primary.base_delay - kPackingReserve -
+                   std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
+  // Packing shortens a queue, so it continues although the queue uses up its slack.
+  if (needs.reported_slack && !primary.is_congested) slack = std::min(slack, *needs.reported_slack);
+  return static_cast<std::uint8_t>(
+      std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
+}
+
+std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamNeeds& needs,
+                                      const Tuning& tuning) {
+  if (primary.kind == PathKind::kLocal && !primary.is_congested &&
+      sends_steady_copy(needs, tuning, primary.loss_ratio > kMaxLocalLossRatio)) {
+    return kLocalRepeatCount;
+  }
+  return needs.is_emergency || tuning.redundancy_mode == RedundancyMode::kRepeatPrevious ? 1 : 0;
+}
+
+}  // namespace
+
+PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
+                      const StreamNeeds& needs, const PathPlan& previous, const Tuning& tuning) {
+  const PathSelection selection(paths, links, needs);
+  const auto found = std::ranges::find(paths, previous.primary, &PathSnapshot::id);
+  const PathSnapshot* current = found == paths.end() ? nullptr : &*found;
+  const PathSnapshot* primary = selection.select_primary(current);
+  if (primary == nullptr) return {};
+
+  PathPlan plan{.primary = primary->id, .suspect_time = primary->suspect_time};
+  add_copies(selection, *primary, needs, tuning, plan);
+  if (primary != current) {
+    plan.needs_retransmission = current == nullptr || is_suspect(*current);
+  } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
+    plan.needs_retransmission = true;
+    for (const PathSnapshot& path : paths) {
+      if (&path != primary && path.kind == PathKind::kRelayed && !is_suspect(path))
+        plan.probes.push_back(path.id);
+    }
+  }
+  return plan;
+}
+
+Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
+                         const Tuning& tuning) {
+  const auto header_size = static_cast<float>(primary.header_size);
+  const auto min_size = static_cast<float>(needs.min_frame_size);
+  const auto max_size = static_cast<float>(needs.max_frame_size);
+  const float min_budget = min_size + header_size / kMaxFramesPerPacket;
+  const float budget = min_budget + primary.level * (max_size + header_size - min_budget);
+
+  std::uint8_t count = kMaxFramesPerPacket;
+  if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
+  count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
+  const float size = primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);
+  return {.frames_per_packet = count,
+          .repeated_frame_count =
+              count == 1 ? get_repeated_frame_count(primary, needs, tuning) : std::uint8_t{0},
+          .target_frame_size = static_cast<std::size_t>(std::clamp(size, min_size, max_size))};
+}
+
+Duration predict_min_delay(const PathSnapshot& path) {
+  return path.base_delay +
+         std::max(Duration{}, path.queue_delay - kQueueJitterFactor * path.jitter);
+}
+
+FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const PathSnapshot& primary,
+                         const StreamNeeds& needs, const Encoding& encoding,
+                         const PacketHistory& history, TimePoint now) {
+  const PendingFrame& oldest = *waiting.front();
+  const PendingFrame& newest = *waiting.back();
+  // A frame that was submitted with an age has less time to wait.
+  const std::uint8_t frame_count =
+      std::min(history.announced_frame_count, encoding.frames_per_packet);
+  const TimePoint due_time =
+      std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
+               oldest.submit_time + needs.deadline - primary.base_delay - kPackingReserve);
+  const bool is_complete = waiting.size() >= frame_count;
+  if (!is_complete && !newest.ends_talkspurt && now < due_time)
+    return {.action = FramePlan::Action::kWait, .send_time = due_time};
+
+  const Duration time_left = newest.submit_time + needs.deadline - now;
+  const Duration delay = needs.is_emergency ? primary.base_delay : predict_min_delay(primary);
+  if (delay > time_left && now - history.send_time < kMinMeasurementInterval) {
+    return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
+                                                     : FramePlan::Action::kDropLate};
+  }
+  const auto expired_count = std::ranges::count_if(
+      waiting.first(waiting.size() - 1), [&](const PendingFrame* frame) {
+        return now + primary.base_delay > frame->submit_time + needs.deadline;
+      });
+  // The listener must not take the frames that are dropped next for a failure.
+  const bool has_successor = is_complete && !newest.ends_talkspurt && delay <= time_left;
+  return {.action = FramePlan::Action::kSend,
+          .expired_frame_count = static_cast<std::size_t>(expired_count),
+          .next_frame_count = has_successor ? encoding.frames_per_packet : std::uint8_t{0}};
+}
+
+}  // namespace roamlink::v2
