@@ -38,12 +38,14 @@ void PacketProtector::SpaceState::record_number(std::uint64_t number, TimePoint 
   checkpoint_time = now;
 }
 
-PacketProtector::PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id)
+PacketProtector::PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id,
+                                 std::uint32_t max_frame_failure_count)
     : send_key_(keys.send_key),
       receive_key_(keys.receive_key),
       peer_connection_id_(peer_connection_id),
       shared_send_key_(derive_key(keys.send_key, kSharedKeyLabel)),
-      shared_receive_key_(derive_key(keys.receive_key, kSharedKeyLabel)) {}
+      shared_receive_key_(derive_key(keys.receive_key, kSharedKeyLabel)),
+      remaining_frame_failure_count_(max_frame_failure_count) {}
 
 std::uint64_t PacketProtector::get_next_packet_number(PacketSpace space) const {
   return get_space(space).next_packet_number;
@@ -116,6 +118,40 @@ tl::expected<std::uint64_t, OpenError> PacketProtector::accept_packet_number(
                                                      : OpenError::kReplayed);
 }
 
+void PacketProtector::seal_frames(CallNumber call, MutableByteView packet) {
+  const std::uint64_t packet_number = realtime_space_.next_packet_number++;
+  ByteWriter writer(packet);
+  encode_packet_header(
+      {.has_media = true,
+       .key_phase = get_key_phase(send_generation_),
+       .connection_id = peer_connection_id_,
+       .truncated_packet_number = static_cast<std::uint32_t>(packet_number),
+       .is_frame_packet = true,
+       .call_bits = static_cast<std::uint8_t>(to_underlying(call) & kCallBitsMask)},
+      writer);
+  std::optional<FrameKeys>& keys = get_frame_keys().send_keys;
+  if (!keys) keys = derive_frame_keys(send_key_);
+  seal_frames_in_place(*keys, packet_number, call, packet);
+}
+
+bool PacketProtector::open_frames(const PacketHeader& header, std::uint64_t packet_number,
+                                  CallNumber call, MutableByteView packet) {
+  const auto try_keys = [&](std::optional<FrameKeys>& keys, const auto& get_generation_key) {
+    if (refuses_frame_packets()) return false;
+    if (!keys) keys = derive_frame_keys(get_generation_key());
+    if (open_frames_in_place(*keys, packet_number, call, packet)) return true;
+    --remaining_frame_failure_count_;
+    return false;
+  };
+  FrameKeyCache& cache = get_frame_keys();
+  if (header.key_phase == get_key_phase(receive_generation_)) {
+    return try_keys(cache.receive_keys, [&] { return receive_key_; });
+  }
+  return try_keys(cache.next_receive_keys, [&] { return derive_next_key(receive_key_); }) ||
+         (receive_generation_ > 0 &&
+          try_keys(cache.previous_receive_keys, [&] { return previous_receive_key_; }));
+}
+
 const PacketProtector::SpaceState& PacketProtector::get_space(PacketSpace space) const {
   static constexpr SpaceState kUnusedSpace{};
   if (space == PacketSpace::kRealtime) return realtime_space_;
@@ -128,7 +164,13 @@ PacketProtector::SpaceState& PacketProtector::get_or_create_space(PacketSpace sp
   return (*transfer_spaces_)[to_underlying(space) - 1];
 }
 
+PacketProtector::FrameKeyCache& PacketProtector::get_frame_keys() {
+  if (!frame_keys_) frame_keys_ = std::make_unique<FrameKeyCache>();
+  return *frame_keys_;
+}
+
 void PacketProtector::advance_send_key() {
+  frame_keys_.reset();
   send_key_ = derive_next_key(send_key_);
   ++send_generation_;
 }
@@ -154,6 +196,7 @@ bool PacketProtector::decrypt_packet(const PacketHeader& header, std::uint64_t p
   const SymmetricKey key = derive_next_key(preceding_key);
   if (!try_key(key)) return false;
 
+  frame_keys_.reset();
   previous_receive_key_ = preceding_key;
   receive_key_ = key;
   receive_generation_ = generation;

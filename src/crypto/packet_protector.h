@@ -6,9 +6,11 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <tl/expected.hpp>
 
 #include "base/time_util.h"
+#include "crypto/frame_protection.h"
 #include "crypto/noise.h"
 #include "crypto/replay_window.h"
 #include "wire/packet_header.h"
@@ -35,8 +37,11 @@ enum class OpenError : std::uint8_t {
 class PacketProtector {
  public:
   static constexpr Duration kKeyUpdateInterval = 180s;
+  /// Bounds the probability of a forged frame packet by 2^-56 per connection.
+  static constexpr std::uint32_t kMaxFrameFailureCount = 1 << 24;
 
-  PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id);
+  PacketProtector(const TransportKeys& keys, ConnectionId peer_connection_id,
+                  std::uint32_t max_frame_failure_count = kMaxFrameFailureCount);
 
   /// Returns the number that the next packet sealed in `space` gets. Numbers start at 0.
   [[nodiscard]] std::uint64_t get_next_packet_number(PacketSpace space) const;
@@ -68,6 +73,16 @@ class PacketProtector {
       const PacketHeader& header, absl::FunctionRef<bool(std::uint64_t)> authenticate,
       TimePoint now);
 
+  /// Writes the header of the frame `packet` with the next realtime number, and seals it as
+  /// `seal_frames_in_place` does.
+  void seal_frames(CallNumber call, MutableByteView packet);
+  /// As `open_frames_in_place`, for use within `accept_packet_number`. Tries the current generation
+  /// or its two neighbors, as `header.key_phase` says, and advances no key.
+  [[nodiscard]] bool open_frames(const PacketHeader& header, std::uint64_t packet_number,
+                                 CallNumber call, MutableByteView packet);
+  /// Returns whether so many tags were wrong that `open_frames` fails from now on.
+  [[nodiscard]] bool refuses_frame_packets() const { return remaining_frame_failure_count_ == 0; }
+
   [[nodiscard]] std::uint32_t get_send_generation() const { return send_generation_; }
 
  private:
@@ -87,9 +102,17 @@ class PacketProtector {
     void record_number(std::uint64_t number, TimePoint now);
   };
   using TransferSpaces = std::array<SpaceState, kPacketSpaceCount - 1>;
+  /// Each entry is derived at its first use. A change of either generation discards all.
+  struct FrameKeyCache {
+    std::optional<FrameKeys> send_keys;
+    std::optional<FrameKeys> previous_receive_keys;
+    std::optional<FrameKeys> receive_keys;
+    std::optional<FrameKeys> next_receive_keys;
+  };
 
   [[nodiscard]] const SpaceState& get_space(PacketSpace space) const;
   SpaceState& get_or_create_space(PacketSpace space);
+  FrameKeyCache& get_frame_keys();
   void advance_send_key();
   /// Tries each generation that `header.key_phase` can denote, and advances to a newer one.
   [[nodiscard]] bool decrypt_packet(const PacketHeader& header, std::uint64_t packet_number,
@@ -106,6 +129,8 @@ class PacketProtector {
   SymmetricKey previous_receive_key_{};              ///< Valid if `receive_generation_` > 0.
   SymmetricKey shared_send_key_;
   SymmetricKey shared_receive_key_;
+  std::unique_ptr<FrameKeyCache> frame_keys_;  ///< Null until the next frame packet.
+  std::uint32_t remaining_frame_failure_count_;
 };
 
 }  // namespace roamlink

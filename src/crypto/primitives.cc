@@ -22,6 +22,13 @@ Digest compute_blake2b(ByteView key, ByteViews parts) {
 
 }  // namespace
 
+void apply_keystream(const SymmetricKey& key, std::uint64_t counter, MutableByteView buffer) {
+  std::array<std::uint8_t, crypto_stream_chacha20_ietf_NONCEBYTES> nonce{};
+  ByteWriter(MutableByteView(nonce).last(sizeof(counter))).write(counter);
+  crypto_stream_chacha20_ietf_xor(buffer.data(), buffer.data(), buffer.size(), nonce.data(),
+                                  key.data());
+}
+
 SymmetricKey derive_key(const SymmetricKey& key, std::string_view label, ByteView context) {
   constexpr std::array<std::uint8_t, 1> kLabelTerminator{};
   return compute_blake2b(key, {as_byte_view(label), kLabelTerminator, context});

@@ -42,6 +42,9 @@ void seal_in_place(const SymmetricKey& key, AeadNonce nonce, ByteView associated
                                                            ByteView associated_data,
                                                            MutableByteView buffer);
 
+/// Adds the ChaCha20 keystream of `key` and `counter` to `buffer`. Authenticates nothing.
+void apply_keystream(const SymmetricKey& key, std::uint64_t counter, MutableByteView buffer);
+
 /// Derives a key with keyed BLAKE2b. Distinct pairs of `label` and `context` give independent keys.
 [[nodiscard]] SymmetricKey derive_key(const SymmetricKey& key, std::string_view label,
                                       ByteView context = {});

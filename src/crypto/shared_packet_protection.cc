@@ -1,7 +1,5 @@
 #include "crypto/shared_packet_protection.h"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <functional>
 
@@ -11,14 +9,6 @@ namespace roamlink {
 namespace {
 
 constexpr std::size_t kNonceSize = kBodyPrefixSize - 1;
-
-/// Adds the ChaCha20 keystream of `key` and `counter` to `buffer`.
-void apply_keystream(const SymmetricKey& key, std::uint64_t counter, MutableByteView buffer) {
-  std::array<std::uint8_t, crypto_stream_chacha20_ietf_NONCEBYTES> nonce{};
-  ByteWriter(MutableByteView(nonce).last(sizeof(counter))).write(counter);
-  crypto_stream_chacha20_ietf_xor(buffer.data(), buffer.data(), buffer.size(), nonce.data(),
-                                  key.data());
-}
 
 /// The keystream of one trailer. As in RFC 8439, its start is a MAC key for that packet alone.
 class TrailerCipher {

@@ -154,6 +154,11 @@ class ByteWriter {
   bool is_valid_ = true;
 };
 
+/// Returns the contribution of one flag to a mask.
+[[nodiscard]] constexpr unsigned select_bit(bool condition, unsigned bit) {
+  return condition ? bit : 0;
+}
+
 /// Returns the integer nearest to `expected` whose low `bit_count` bits equal `truncated`. The
 /// result is negative only if `expected` is less than half of the range.
 [[nodiscard]] constexpr std::int64_t expand_truncated(std::uint64_t truncated, unsigned bit_count,

@@ -27,14 +27,27 @@ struct PacketHeader {
   std::uint32_t truncated_packet_number = 0;
   /// A SharedPacket; see wire/fan_out.h. Only with `has_media` in PacketSpace::kRealtime.
   bool is_shared = false;
+  /// See call/frame_packet.h. Only with `has_media` in PacketSpace::kRealtime.
+  bool is_frame_packet = false;
+  std::uint8_t call_bits = 0;  ///< The low bits of a frame packet's call number.
 };
+
+/// The first byte of a frame packet is `kFramePacketBits`, its key phase and its call bits.
+inline constexpr unsigned kFramePacketBits = 0xd8;
+inline constexpr unsigned kKeyPhaseBit = 0x20;
+inline constexpr unsigned kCallBitsMask = 0x07;
+/// The first byte and the connection id.
+inline constexpr std::size_t kConnectionPrefixSize = 1 + sizeof(ConnectionId);
+inline constexpr std::size_t kFramePacketTagSize = 10;
+/// The header, the submit time, the sequence number and the tag.
+inline constexpr std::size_t kFramePacketOverhead = 22;
 
 [[nodiscard]] constexpr std::size_t get_packet_number_size(PacketSpace space) {
   return space == PacketSpace::kRealtime ? 2 : 4;
 }
 
 [[nodiscard]] constexpr std::size_t get_packet_header_size(PacketSpace space) {
-  return 1 + sizeof(ConnectionId) + get_packet_number_size(space);
+  return kConnectionPrefixSize + get_packet_number_size(space);
 }
 
 void encode_packet_header(const PacketHeader& header, ByteWriter& writer);

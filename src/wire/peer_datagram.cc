@@ -5,10 +5,11 @@
 #include "wire/extension_fields.h"
 
 namespace roamlink {
-
-/// The type of an empty extension field of the handshake payload.
-constexpr std::uint64_t kMayBeCopyField = 1;
 namespace {
+
+/// The extension fields of the handshake payload.
+enum HandshakeField : std::uint8_t { kMayBeCopyField = 1, kFeaturesField = 2 };
+constexpr std::size_t kMaxVarintSize = 10;
 
 enum class PeerType : std::uint8_t { kInitiation = 0x40, kResponse, kReset, kAddressed, kMtuProbe };
 
@@ -88,6 +89,11 @@ Bytes encode_handshake_payload(const HandshakePayload& payload) {
     writer.write(payload.instance);
     writer.write_sized_bytes(encode_candidate_set(payload.candidates));
     if (payload.may_be_copy) write_extension_field(writer, kMayBeCopyField, {});
+    if (payload.features == 0) return;
+    std::array<std::uint8_t, kMaxVarintSize> features{};
+    ByteWriter features_writer(features);
+    features_writer.write_varint(payload.features);
+    write_extension_field(writer, kFeaturesField, features_writer.get_written());
   });
 }
 
@@ -101,8 +107,9 @@ std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded) {
   payload.instance = reader.read<InstanceId>();
   std::optional<CandidateSet> candidates =
       decode_candidate_set(reader.read_sized_bytes(kMaxCandidateSetSize));
-  read_extension_fields(reader, [&](std::uint64_t type, ByteView /*value*/) {
+  read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
     payload.may_be_copy |= type == kMayBeCopyField;
+    if (type == kFeaturesField) payload.features = ByteReader(value).read_varint();
   });
   if (!candidates || !reader.is_valid()) return std::nullopt;
   payload.candidates = std::move(*candidates);

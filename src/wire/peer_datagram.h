@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "wire/byte_io.h"
 #include "wire/candidate_set.h"
+#include "wire/features.h"
 #include "wire/version_range.h"
 
 // The datagrams of DatagramProtocol::kPeer. Views point into the datagram.
@@ -72,7 +73,8 @@ struct HandshakePayload {
   ResetToken reset_token{};
   CandidateSet candidates;
   InstanceId instance{};
-  bool may_be_copy = false;  ///< Another process may run as the initiator's device.
+  bool may_be_copy = false;    ///< Another process may run as the initiator's device.
+  std::uint64_t features = 0;  ///< The sender's; see wire/features.h.
 };
 
 [[nodiscard]] Bytes encode_handshake_payload(const HandshakePayload& payload);

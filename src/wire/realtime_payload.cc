@@ -34,9 +34,16 @@ enum Field : unsigned {
   kClockEpoch = 1 << 18,
   kClockReport = 1 << 19,
   kRequestsClockReport = 1 << 20,
+  kLinkStatus = 1 << 21,
+  kPackingSlack = 1 << 22,
+  kKeepaliveInterval = 1 << 23,
+  kRefusesFramePackets = 1 << 24,
 };
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
-constexpr unsigned kKnownFieldCount = 21;
+constexpr unsigned kKnownFieldCount = 25;
+
+enum LinkStatusFlag : unsigned { kIsCongested = 1, kHasCopyStandby = 2 };
+constexpr std::size_t kLinkStatusSize = 6;
 
 // A frame starts with a varint that holds these flags below the call number.
 enum FrameFlag : unsigned {
@@ -51,14 +58,16 @@ constexpr unsigned kFrameFlagBits = 5;
 constexpr unsigned kArrivalCountBits = 3;
 static_assert(kMaxArrivalCount == (1 << kArrivalCountBits) - 1);
 
-constexpr unsigned select_bit(bool condition, unsigned bit) { return condition ? bit : 0; }
-
 unsigned get_presence_mask(const RealtimePayload& payload) {
   return select_bit(!payload.frames.empty(), kFrames) |
          select_bit(payload.feedback.has_value(), kFeedback) |
          select_bit(payload.feedback && payload.feedback->reception, kReception) |
          select_bit(payload.feedback && payload.feedback->deadline_margin != Duration{},
                     kDeadlineMargin) |
+         select_bit(payload.feedback && payload.feedback->link_status, kLinkStatus) |
+         select_bit(payload.feedback && payload.feedback->packing_slack, kPackingSlack) |
+         select_bit(payload.keepalive_interval.has_value(), kKeepaliveInterval) |
+         select_bit(payload.refuses_frame_packets, kRefusesFramePackets) |
          select_bit(payload.clock_epoch != 0, kClockEpoch) |
          select_bit(payload.link_asymmetry != LinkAsymmetry{}, kLinkAsymmetry) |
          select_bit(!payload.clock_report.empty(), kClockReport) |
@@ -78,6 +87,20 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.closes_connection, kClosesConnection);
 }
 
+void encode_link_status(const LinkStatus& status, ByteWriter& writer) {
+  writer.write(select_bit(status.downlink.is_congested, kIsCongested) |
+                   select_bit(status.downlink.has_copy_standby, kHasCopyStandby),
+               1);
+  write_downlink_values(status.downlink, writer);
+  writer.write(status.arrival_links);
+}
+
+LinkStatus decode_link_status(ByteReader& reader) {
+  const unsigned flags = reader.read<std::uint8_t>();
+  return {read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0),
+          reader.read<LinkMask>()};
+}
+
 void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
   writer.write(feedback.largest_number);
   writer.write_varint(std::uint64_t{feedback.missing_mask} << (kArrivalCountBits + 1) |
@@ -89,13 +112,15 @@ void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
   }
   if (feedback.deadline_margin != Duration{})
     writer.write_varint(feedback.deadline_margin / milliseconds(1));
+  if (feedback.link_status) encode_link_status(*feedback.link_status, writer);
+  if (feedback.packing_slack) write_milliseconds(*feedback.packing_slack, writer);
   if (!feedback.reception) return;
   writer.write_varint(to_underlying(feedback.reception->call));
   writer.write_varint(feedback.reception->frame_count);
   writer.write_varint(feedback.reception->frame_count - feedback.reception->on_time_count);
 }
 
-Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception) {
+Feedback decode_feedback(ByteReader& reader, std::uint64_t mask) {
   Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
   const std::uint64_t mask_and_count = reader.read_varint();
   feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> (kArrivalCountBits + 1));
@@ -105,9 +130,11 @@ Feedback decode_feedback(ByteReader& reader, bool has_margin, bool has_reception
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
                                  .age = milliseconds(reader.read<std::uint8_t>())});
   }
-  if (has_margin)
+  if ((mask & kDeadlineMargin) != 0)
     feedback.deadline_margin = milliseconds(static_cast<std::uint16_t>(reader.read_varint()));
-  if (has_reception) {
+  if ((mask & kLinkStatus) != 0) feedback.link_status = decode_link_status(reader);
+  if ((mask & kPackingSlack) != 0) feedback.packing_slack = read_milliseconds(reader);
+  if ((mask & kReception) != 0) {
     ReceptionReport& report = feedback.reception.emplace();
     report.call = static_cast<CallNumber>(reader.read_varint());
     report.frame_count = static_cast<std::uint32_t>(reader.read_varint());
@@ -169,6 +196,11 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (payload.feedback) size += 7 + payload.feedback->arrivals.size() * 2;
   if (payload.feedback && payload.feedback->reception) size += 15;
   if (payload.feedback && payload.feedback->deadline_margin != Duration{}) size += 3;
+  // Each of the next four fields can also add a fourth byte to the presence mask.
+  if (payload.feedback && payload.feedback->link_status) size += 1 + kLinkStatusSize;
+  if (payload.feedback && payload.feedback->packing_slack) size += 2;
+  if (payload.keepalive_interval) size += 2;
+  if (payload.refuses_frame_packets) size += 1;
   if (payload.has_full_sequences) size += 5 * payload.frames.size();
   if (payload.acknowledgement) size += 10;
   size += 10;
@@ -204,6 +236,8 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
   }
   if (payload.clock_epoch != 0) writer.write_varint(payload.clock_epoch);
   if (!payload.clock_report.empty()) encode_clock_report(payload.clock_report, writer);
+  if (payload.keepalive_interval)
+    writer.write(*payload.keepalive_interval / std::chrono::seconds(1), 1);
   for (const VoiceFrame& frame : payload.frames) {
     encode_frame(frame, payload.has_full_sequences, &frame == &payload.frames.back(), writer);
   }
@@ -227,10 +261,10 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->closes_connection = has_field(kClosesConnection);
   payload->has_full_sequences = has_field(kHasFullSequences);
   payload->requests_clock_report = has_field(kRequestsClockReport);
+  payload->refuses_frame_packets = has_field(kRefusesFramePackets);
   if (has_field(kChallenge)) payload->challenge = reader.read<ChallengeToken>();
   if (has_field(kResponses)) decode_responses(reader, *payload);
-  if (has_field(kFeedback))
-    payload->feedback = decode_feedback(reader, has_field(kDeadlineMargin), has_field(kReception));
+  if (has_field(kFeedback)) payload->feedback = decode_feedback(reader, mask);
   if (has_field(kAcknowledgement)) {
     payload->acknowledgement = {
         .candidate_version = static_cast<std::uint32_t>(reader.read_varint()),
@@ -244,6 +278,8 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   }
   if (has_field(kClockEpoch)) payload->clock_epoch = reader.read_varint();
   if (has_field(kClockReport)) payload->clock_report = decode_clock_report(reader);
+  if (has_field(kKeepaliveInterval))
+    payload->keepalive_interval = std::chrono::seconds(reader.read<std::uint8_t>());
   for (int count = std::popcount(mask >> kKnownFieldCount); count > 0; --count) {
     std::ignore = reader.read_sized_bytes(encoded.size());
   }

@@ -23,22 +23,31 @@ constexpr unsigned kTrafficClassMask = 0x07;
 // These replace the traffic class of media that needs a recent proof.
 constexpr unsigned kConditionalVoiceClass = 6;
 constexpr unsigned kConditionalFileClass = 7;
-// Shares a byte with the link id.
+// These share a byte with the link id.
 constexpr unsigned kRouteFlag = 0x10;
+constexpr unsigned kFeaturesFlag = 0x20;
+constexpr unsigned kRankShift = 6;
 
 struct LinkField {
   LinkId link{};
   bool has_route_flag = false;
+  std::uint64_t features = 0;
+  std::uint8_t rank = 0;
 };
 
 void write_link(const LinkField& field, ByteWriter& writer) {
-  writer.write(to_underlying(field.link) | (field.has_route_flag ? kRouteFlag : 0), 1);
+  writer.write(to_underlying(field.link) | select_bit(field.has_route_flag, kRouteFlag) |
+                   select_bit(field.features != 0, kFeaturesFlag) | field.rank << kRankShift,
+               1);
+  if (field.features != 0) writer.write_varint(field.features);
 }
 
 LinkField read_link(ByteReader& reader) {
   const unsigned byte = reader.read<std::uint8_t>();
-  if ((byte & ~kRouteFlag) >= kMaxLinkCount) reader.invalidate();
-  return {static_cast<LinkId>(byte % kMaxLinkCount), (byte & kRouteFlag) != 0};
+  return {.link = static_cast<LinkId>(byte % kMaxLinkCount),
+          .has_route_flag = (byte & kRouteFlag) != 0,
+          .features = (byte & kFeaturesFlag) != 0 ? reader.read_varint() : 0,
+          .rank = static_cast<std::uint8_t>(byte >> kRankShift)};
 }
 
 unsigned encode_class(const ForwardRequest& request) {
@@ -84,7 +93,8 @@ ForwardRequest decode_forward_request(std::uint8_t type, ByteReader& reader) {
 void encode_bind_request(const BindRequest& request, ByteWriter& writer) {
   writer.write(kBindRequest);
   writer.write(request.device);
-  write_link({request.link, !request.route_update.empty()}, writer);
+  write_link({request.link, !request.route_update.empty(), request.features, request.link_rank},
+             writer);
   writer.write(request.serial);
   writer.write(request.sequence);
   writer.write(request.cookie, kAddressCookieSize);
@@ -96,13 +106,15 @@ void encode_bind_request(const BindRequest& request, ByteWriter& writer) {
 
 BindRequest decode_bind_request(ByteReader& reader) {
   const auto device = reader.read<DeviceId>();
-  const auto [link, has_update] = read_link(reader);
+  const auto [link, has_update, features, rank] = read_link(reader);
   BindRequest request{.device = device,
                       .link = link,
                       .serial = reader.read<std::uint32_t>(),
                       .sequence = reader.read<std::uint32_t>(),
                       .cookie = reader.read<AddressCookie>(kAddressCookieSize),
-                      .route_proof = reader.read<std::uint64_t>(kRouteProofSize)};
+                      .route_proof = reader.read<std::uint64_t>(kRouteProofSize),
+                      .features = features,
+                      .link_rank = rank};
   if (has_update) request.route_update = reader.read_sized_bytes(kMaxDatagramSize);
   // A certificate starts with its version, which is not 0.
   const ByteView trailer = reader.read_remaining();
@@ -116,7 +128,7 @@ BindRequest decode_bind_request(ByteReader& reader) {
 
 void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
   writer.write(kBindResponse);
-  write_link({response.link, response.covers_routes}, writer);
+  write_link({response.link, response.covers_routes, response.features}, writer);
   writer.write(response.sequence);
   writer.write(response.status);
   writer.write(response.cookie, kAddressCookieSize);
@@ -126,14 +138,15 @@ void encode_bind_response(const BindResponse& response, ByteWriter& writer) {
 }
 
 BindResponse decode_bind_response(ByteReader& reader) {
-  const auto [link, covers_routes] = read_link(reader);
-  BindResponse response{.link = link,
+  const LinkField field = read_link(reader);
+  BindResponse response{.link = field.link,
                         .sequence = reader.read<std::uint32_t>(),
                         .status = reader.read<BindStatus>(),
                         .cookie = reader.read<AddressCookie>(kAddressCookieSize),
                         .observed_address = reader.read_address(),
                         .pool_map_epoch = reader.read_varint(),
-                        .covers_routes = covers_routes};
+                        .covers_routes = field.has_route_flag,
+                        .features = field.features};
   if (response.status != BindStatus::kChallenge) response.time = decode_server_time(reader);
   if (response.status > BindStatus::kProvenWithoutCertificate) reader.invalidate();
   return response;

@@ -12,6 +12,7 @@
 #include "wire/byte_io.h"
 #include "wire/clock_report.h"
 #include "wire/fan_out.h"
+#include "wire/features.h"
 
 // The messages between devices and relays (docs/formats/relay.md). On the wire, each is followed by
 // a tag of `kRelayTagSize` bytes; see crypto/relay_authentication.h. Views point into the datagram.
@@ -57,6 +58,9 @@ struct BindRequest {
   ByteView certificate;           ///< Empty unless the relay asked for it.
   /// Trailing zeros, so that the response is not larger. Excludes `certificate`.
   std::size_t padding_size = 0;
+  std::uint64_t features = 0;  ///< The device's; see wire/features.h.
+  /// 0 is the preferred link, 1 the standby, 2 another link and 3 a last resort.
+  std::uint8_t link_rank = 0;
 };
 
 enum class BindStatus : std::uint8_t {
@@ -74,6 +78,9 @@ struct BindResponse {
   std::uint64_t pool_map_epoch = 0;  ///< 0 in a challenge.
   bool covers_routes = false;        ///< The address is proven, and so was `route_proof`.
   ServerTime time;                   ///< Not in a challenge.
+  /// Those that both the request and the relay list, so the response grows no more than the
+  /// request.
+  std::uint64_t features = 0;
 };
 
 /// Tells a device that packets wait for a new proof of `link`.

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+// Optional parts of the wire protocol. Handshakes and bind messages list them as bits. A feature is
+// used only if both ends list it, and unknown bits are ignored.
+
+namespace roamlink {
+
+/// Flows, trailers and reports (wire/hop_messages.h). Two devices must agree on this bit.
+inline constexpr std::uint64_t kHopFeature = 1;
+/// Frame packets (call/frame_packet.h).
+inline constexpr std::uint64_t kFramePacketFeature = 2;
+
+[[nodiscard]] constexpr bool are_features_compatible(std::uint64_t left, std::uint64_t right) {
+  return ((left ^ right) & kHopFeature) == 0;
+}
+
+}  // namespace roamlink
