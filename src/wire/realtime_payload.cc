@@ -36,11 +36,10 @@ enum Field : unsigned {
   kRequestsClockReport = 1 << 20,
   kLinkStatus = 1 << 21,
   kPackingSlack = 1 << 22,
-  kKeepaliveInterval = 1 << 23,
-  kRefusesFramePackets = 1 << 24,
+  kRefusesFramePackets = 1 << 23,
 };
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
-constexpr unsigned kKnownFieldCount = 25;
+constexpr unsigned kKnownFieldCount = 24;
 
 enum LinkStatusFlag : unsigned { kIsCongested = 1, kHasCopyStandby = 2 };
 constexpr std::size_t kLinkStatusSize = 6;
@@ -66,7 +65,6 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
                     kDeadlineMargin) |
          select_bit(payload.feedback && payload.feedback->link_status, kLinkStatus) |
          select_bit(payload.feedback && payload.feedback->packing_slack, kPackingSlack) |
-         select_bit(payload.keepalive_interval.has_value(), kKeepaliveInterval) |
          select_bit(payload.refuses_frame_packets, kRefusesFramePackets) |
          select_bit(payload.clock_epoch != 0, kClockEpoch) |
          select_bit(payload.link_asymmetry != LinkAsymmetry{}, kLinkAsymmetry) |
@@ -87,7 +85,7 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.closes_connection, kClosesConnection);
 }
 
-void encode_link_status(const LinkStatus& status, ByteWriter& writer) {
+void encode_link_status(const ListenerStatus& status, ByteWriter& writer) {
   writer.write(select_bit(status.downlink.is_congested, kIsCongested) |
                    select_bit(status.downlink.has_copy_standby, kHasCopyStandby),
                1);
@@ -95,7 +93,7 @@ void encode_link_status(const LinkStatus& status, ByteWriter& writer) {
   writer.write(status.arrival_links);
 }
 
-LinkStatus decode_link_status(ByteReader& reader) {
+ListenerStatus decode_link_status(ByteReader& reader) {
   const unsigned flags = reader.read<std::uint8_t>();
   return {read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0),
           reader.read<LinkMask>()};
@@ -196,10 +194,9 @@ std::size_t estimate_encoded_size(const RealtimePayload& payload) {
   if (payload.feedback) size += 7 + payload.feedback->arrivals.size() * 2;
   if (payload.feedback && payload.feedback->reception) size += 15;
   if (payload.feedback && payload.feedback->deadline_margin != Duration{}) size += 3;
-  // Each of the next four fields can also add a fourth byte to the presence mask.
+  // Each of the next three fields can also add a fourth byte to the presence mask.
   if (payload.feedback && payload.feedback->link_status) size += 1 + kLinkStatusSize;
   if (payload.feedback && payload.feedback->packing_slack) size += 2;
-  if (payload.keepalive_interval) size += 2;
   if (payload.refuses_frame_packets) size += 1;
   if (payload.has_full_sequences) size += 5 * payload.frames.size();
   if (payload.acknowledgement) size += 10;
@@ -236,8 +233,6 @@ void encode_realtime_payload(const RealtimePayload& payload, ByteWriter& writer)
   }
   if (payload.clock_epoch != 0) writer.write_varint(payload.clock_epoch);
   if (!payload.clock_report.empty()) encode_clock_report(payload.clock_report, writer);
-  if (payload.keepalive_interval)
-    writer.write(*payload.keepalive_interval / std::chrono::seconds(1), 1);
   for (const VoiceFrame& frame : payload.frames) {
     encode_frame(frame, payload.has_full_sequences, &frame == &payload.frames.back(), writer);
   }
@@ -278,8 +273,6 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   }
   if (has_field(kClockEpoch)) payload->clock_epoch = reader.read_varint();
   if (has_field(kClockReport)) payload->clock_report = decode_clock_report(reader);
-  if (has_field(kKeepaliveInterval))
-    payload->keepalive_interval = std::chrono::seconds(reader.read<std::uint8_t>());
   for (int count = std::popcount(mask >> kKnownFieldCount); count > 0; --count) {
     std::ignore = reader.read_sized_bytes(encoded.size());
   }

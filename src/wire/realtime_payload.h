@@ -53,11 +53,11 @@ struct ReceptionReport {
 };
 
 /// The state of the links of a feedback's sender.
-struct LinkStatus {
+struct ListenerStatus {
   DownlinkStatus downlink;
   LinkMask arrival_links = 0;  ///< Those on which `Feedback::largest_number` arrived.
 
-  friend bool operator==(const LinkStatus&, const LinkStatus&) = default;
+  friend bool operator==(const ListenerStatus&, const ListenerStatus&) = default;
 };
 
 /// The realtime packets that had arrived at the time of the payload's timestamp.
@@ -71,7 +71,7 @@ struct Feedback {
   Duration deadline_margin{};
   /// A frame since the last feedback would have been late had it waited for its successor.
   bool lacks_pair_slack = false;
-  std::optional<LinkStatus> link_status;
+  std::optional<ListenerStatus> link_status;
   /// The least time that a frame since the last feedback had left, as if it had not waited for its
   /// packet. Whole milliseconds from 0 to 255 on the wire.
   std::optional<Duration> packing_slack;
@@ -124,8 +124,6 @@ struct RealtimePayload {
   bool requests_clock_report = false;
   /// The sender drops all further frame packets; see `PacketProtector::refuses_frame_packets`.
   bool refuses_frame_packets = false;
-  /// The sender's interval, if it is not the default. Whole seconds up to 255 on the wire.
-  std::optional<Duration> keepalive_interval;
 
   /// One more than the number of the first packet after the latest discontinuity of the sender's
   /// clock. 0 if there was none, or if the receiver has answered a packet that announced it.
