@@ -48,8 +48,9 @@ bool Admission::admit_frame(float level, CallPriority priority, RandomSource& ra
       now - shortage_time_ < kPreemptionDelay) {
     return true;
   }
-  refusal_end_time_ = now + kMinRefusalDuration +
-                      std::chrono::duration_cast<Duration>(draw_unit(random) * kRefusalDurationRange);
+  refusal_end_time_ =
+      now + kMinRefusalDuration +
+      std::chrono::duration_cast<Duration>(draw_unit(random) * kRefusalDurationRange);
   return false;
 }
 

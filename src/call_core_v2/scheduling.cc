@@ -228,7 +228,8 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
-  const float size = primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);
+  const float size =
+      primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);
   return {.frames_per_packet = count,
           .repeated_frame_count =
               count == 1 ? get_repeated_frame_count(primary, needs, tuning) : std::uint8_t{0},
@@ -261,8 +262,8 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }
-  const auto expired_count = std::ranges::count_if(
-      waiting.first(waiting.size() - 1), [&](const PendingFrame* frame) {
+  const auto expired_count =
+      std::ranges::count_if(waiting.first(waiting.size() - 1), [&](const PendingFrame* frame) {
         return now + primary.base_delay > frame->submit_time + needs.deadline;
       });
   // The listener must not take the frames that are dropped next for a failure.

@@ -142,7 +142,8 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .loss_ratio = loss_.get_loss_ratio(now),
           .is_congested = is_congested(now),
           .is_fresh = is_fresh,
-          .file_bytes_per_s = files_.get_bytes_per_s(now)};
+          .file_bytes_per_s = files_.get_bytes_per_s(now),
+          .voice_time = voice_time_};
 }
 
 }  // namespace roamlink

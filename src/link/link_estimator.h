@@ -25,6 +25,7 @@ struct LinkLimit {
   bool is_congested = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
+  TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
 };
 
 /// Removes the clock offset and the base delay from the transit times to or from one far end.
