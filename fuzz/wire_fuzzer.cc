@@ -1,6 +1,7 @@
 // Passes the input to one decoder, which the first byte selects.
 
 #include "crypto/certificate.h"
+#include "crypto/hop_authentication.h"
 #include "crypto/pool_key.h"
 #include "crypto/pool_map_codec.h"
 #include "crypto/random_sources.h"
@@ -12,6 +13,8 @@
 #include "wire/beacon.h"
 #include "wire/call_list.h"
 #include "wire/ethernet_frame.h"
+#include "wire/frame_payload.h"
+#include "wire/hop_messages.h"
 #include "wire/packet_header.h"
 #include "wire/peer_datagram.h"
 #include "wire/realtime_payload.h"
@@ -55,6 +58,26 @@ void check_round_trip(ByteView input) {
   const auto decoded = Decode(tagged);
   check_invariant(decoded && encode_to_bytes<Encode>(*decoded) == encoded,
                   "a decoded message has a stable encoding");
+}
+
+void check_hop_request(ByteView input) {
+  const std::optional<HopRequest> request = decode_hop_request(input);
+  if (request && std::holds_alternative<ShortFlowPacket>(*request)) {
+    std::ignore = verify_short_flow_tag(input, {}, {});
+    check_round_trip<decode_hop_request, encode_hop_request, kShortFlowTagSize>(input);
+  } else {
+    check_round_trip<decode_hop_request, encode_hop_request, kRelayTagSize>(input);
+  }
+}
+
+void check_frame_payload(ByteView input) {
+  const std::optional<RealtimePayload> payload = decode_frame_payload(input, CallNumber{});
+  if (!payload) return;
+  check_invariant(fits_frame_packet(*payload), "decoded frames fit a frame packet");
+  check_invariant(
+      decode_frame_payload(encode_to_bytes<encode_frame_payload>(*payload), {}).has_value() &&
+          decode_realtime_payload(encode_to_bytes<encode_realtime_payload>(*payload)).has_value(),
+      "decoded frames have a valid encoding in both kinds of packet");
 }
 
 void decode_stream(ByteView input) {
@@ -129,7 +152,12 @@ constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
      [](ByteView input) {
        std::vector<ReplicationMessage> messages;
        std::ignore = decode_replication_messages(input, messages);
-     }});
+     },
+     check_frame_payload,
+     check_hop_request,
+     check_round_trip<decode_flow_report, encode_flow_report, kRelayTagSize>,
+     [](ByteView input) { std::ignore = open_flow_report(input, {}, TimePoint{}); },
+     [](ByteView input) { std::ignore = open_hop_trailer(input, {}, LinkId{}); }});
 
 }  // namespace
 }  // namespace roamlink::fuzz

@@ -214,8 +214,8 @@ void Connection::handle_pool_map_change() {
   if (channel_) channel_->handle_pool_map_change();
 }
 
-void Connection::handle_version_mismatch(VersionRange peer_versions, TimePoint now) {
-  context_.version_error = describe_version_mismatch("device", peer_name_, peer_versions);
+void Connection::handle_version_mismatch(const std::string& description, TimePoint now) {
+  context_.version_error = description;
   calls_.close_calls(CloseReason::kUnsupportedVersion);
   release_transfers(CloseReason::kPeerUnreachable, now);
   drop_keys();
@@ -225,8 +225,8 @@ bool Connection::handle_response(ByteView noise_message, std::optional<Route> di
                                  TimePoint now) {
   std::optional<CompletedHandshake> handshake =
       initiator_ ? initiator_->handle_response(noise_message) : std::nullopt;
-  if (initiator_ && initiator_->get_unsupported_versions()) {
-    handle_version_mismatch(*initiator_->get_unsupported_versions(), now);
+  if (initiator_ && initiator_->get_mismatch()) {
+    handle_version_mismatch(*initiator_->get_mismatch(), now);
     return true;
   }
   if (!handshake) return false;
@@ -367,7 +367,9 @@ TimePoint Connection::advance_handshake(TimePoint now) {
     initiator_->use_all_homes();
   }
   if (now >= failure_time && outdated_version && !is_unknown) {
-    handle_version_mismatch({*outdated_version, *outdated_version}, now);
+    handle_version_mismatch(
+        describe_version_mismatch("device", peer_name_, {*outdated_version, *outdated_version}),
+        now);
     return now;
   }
   if (now >= failure_time) {

@@ -126,7 +126,7 @@ class Connection final : private Channel::Owner {
   void drop_keys();
   void release_transfers(CloseReason reason, TimePoint now);
   /// Closes the calls with kUnsupportedVersion. Transfers stay queued for the upgrade.
-  void handle_version_mismatch(VersionRange peer_versions, TimePoint now);
+  void handle_version_mismatch(const std::string& description, TimePoint now);
   [[nodiscard]] TimePoint advance_handshake(TimePoint now);
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
   /// Lets the calls that have been connecting since `start_time` wait for the peer's next

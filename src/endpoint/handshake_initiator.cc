@@ -44,10 +44,10 @@ void HandshakeInitiator::restart_attempts(TimePoint now) {
 void HandshakeInitiator::create_initiation(TimePoint now) {
   const DeviceIdentity& identity = keys_.get_identity();
   const CandidateSet& candidates = context_.links.get_candidate_set();
-  const Bytes payload = encode_handshake_payload({kSupportedVersions, local_id_,
-                                                  encode_certificate(identity.certificate),
-                                                  keys_.compute_reset_token(local_id_), candidates,
-                                                  keys_.get_instance(), keys_.may_be_copy()});
+  const Bytes payload = encode_handshake_payload(
+      {kSupportedVersions, local_id_, encode_certificate(identity.certificate),
+       keys_.compute_reset_token(local_id_), candidates, keys_.get_instance(), keys_.may_be_copy(),
+       LocalLinks::get_features()});
   noise_ = NoiseInitiator::start_handshake(identity.get_key_pair(), certificate_->public_key,
                                            kPeerPrologue, payload, context_.random);
   if (!noise_) return;
@@ -104,10 +104,8 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
   const auto completion = noise_ ? noise_->read_response(noise_message) : std::nullopt;
   auto payload = completion ? decode_handshake_payload(completion->payload) : std::nullopt;
   if (!payload) return std::nullopt;
-  if (!payload->versions.overlaps(kSupportedVersions)) {
-    unsupported_versions_ = payload->versions;
-    return std::nullopt;
-  }
+  mismatch_ = describe_handshake_mismatch(certificate_->name, *payload, LocalLinks::get_features());
+  if (mismatch_) return std::nullopt;
   return CompletedHandshake{
       .peer_certificate = *certificate_,
       .local_id = local_id_,
@@ -115,7 +113,8 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
       .route_secret = derive_route_secret(completion->keys.receive_key),
       .peer_reset_token = payload->reset_token,
       .peer_instance = payload->instance,
-      .paths = {std::move(payload->candidates), announced_version_, first_send_time_}};
+      .paths = {std::move(payload->candidates), announced_version_, first_send_time_},
+      .features = payload->features & LocalLinks::get_features()};
 }
 
 }  // namespace roamlink

@@ -33,10 +33,8 @@ class HandshakeInitiator {
 
   /// Returns `std::nullopt` if `noise_message` is not a usable response to this initiation.
   [[nodiscard]] std::optional<CompletedHandshake> handle_response(ByteView noise_message);
-  /// Returns the peer's wire versions, if it has answered with none that this release supports.
-  [[nodiscard]] const std::optional<VersionRange>& get_unsupported_versions() const {
-    return unsupported_versions_;
-  }
+  /// Returns a description, if the peer has answered with incompatible wire versions or features.
+  [[nodiscard]] const std::optional<std::string>& get_mismatch() const { return mismatch_; }
 
   /// Sends each further attempt through every home server of the peer, because some have failed.
   void use_all_homes() { uses_all_homes_ = true; }
@@ -62,7 +60,7 @@ class HandshakeInitiator {
   ConnectionId local_id_;
   std::optional<Certificate> certificate_;
   std::optional<NoiseInitiator> noise_;
-  std::optional<VersionRange> unsupported_versions_;
+  std::optional<std::string> mismatch_;
   Bytes initiation_;
   std::uint32_t announced_version_ = 0;
   TimePoint first_send_time_;

@@ -74,9 +74,11 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
     return nullptr;
   }
   const DeviceId peer = compute_device_id(certificate->name);
-  const bool has_common_version = payload->versions.overlaps(kSupportedVersions);
-  if (!has_common_version) {
-    version_error_ = describe_version_mismatch("device", certificate->name, payload->versions);
+  const std::uint64_t features = LocalLinks::get_features();
+  const std::optional<std::string> mismatch =
+      describe_handshake_mismatch(certificate->name, *payload, features);
+  if (mismatch) {
+    version_error_ = *mismatch;
   } else if (services.has_precedence(peer, *payload)) {
     return nullptr;
   }
@@ -85,14 +87,13 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
   const HomeOrder home_order = rank_home_servers(homes, payload->candidates);
   const ConnectionId local_id = services.allocate_connection_id();
   const CandidateSet& candidates = context_.links.get_candidate_set();
-  const NoiseResponder::Completion completion =
-      noise->write_response(encode_handshake_payload({kSupportedVersions,
-                                                      local_id,
-                                                      {},
-                                                      keys_.compute_reset_token(local_id),
-                                                      candidates,
-                                                      keys_.get_instance()}),
-                            context_.random);
+  const NoiseResponder::Completion completion = noise->write_response(
+      encode_handshake_payload({.connection_id = local_id,
+                                .reset_token = keys_.compute_reset_token(local_id),
+                                .candidates = candidates,
+                                .instance = keys_.get_instance(),
+                                .features = features}),
+      context_.random);
   if (entries_.size() == kMaxEntryCount) remove_oldest_entry();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(Entry{
       .ephemeral_key = noise->get_remote_ephemeral_key(),
@@ -106,13 +107,14 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
                              .route_secret = derive_route_secret(completion.keys.receive_key),
                              .peer_reset_token = payload->reset_token,
                              .peer_instance = payload->instance,
-                             .paths = {std::move(payload->candidates), candidates.version, now}}),
+                             .paths = {std::move(payload->candidates), candidates.version, now},
+                             .features = payload->features & features}),
       .response =
           encode_peer_datagram(HandshakeResponse{payload->connection_id, completion.response})}));
   entry.response_times.fill(kDistantPast);
   entries_by_key_[entry.ephemeral_key] = &entry;
-  if (!has_common_version) {
-    entry.handshake.reset();  // The response only tells the initiator this device's versions.
+  if (mismatch) {
+    entry.handshake.reset();  // The response only tells the initiator the versions and features.
     return &entry;
   }
   half_open_entries_[local_id] = &entry;

@@ -12,8 +12,4 @@ inline constexpr std::uint64_t kHopFeature = 1;
 /// Frame packets (call/frame_packet.h).
 inline constexpr std::uint64_t kFramePacketFeature = 2;
 
-[[nodiscard]] constexpr bool are_features_compatible(std::uint64_t left, std::uint64_t right) {
-  return ((left ^ right) & kHopFeature) == 0;
-}
-
 }  // namespace roamlink

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "call_core/local_links.h"
 #include "crypto/noise.h"
 #include "directory/directory_client.h"
 #include "directory/directory_context.h"
@@ -35,9 +36,46 @@ class WireVersionTest : public testing::Test {
     alice_.core->handle_datagram(transit->datagram.route, datagram, network_.now);
   }
 
-  void expect_mismatch() {
+  /// Lets alice call bob, and answers her initiation with `answer`.
+  void answer_call(const HandshakePayload& answer) {
+    ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
+    const auto is_initiation = [](const LocalNetwork::Transit& transit) {
+      return transit.datagram.payload.front() == 0x40;
+    };
+    for (int count = 0; count < 2000 && std::ranges::none_of(network_.history, is_initiation);
+         ++count)
+      network_.run_for(1ms);
+    const auto noise =
+        NoiseResponder::read_initiation(bob_.identity->get_key_pair(), kPeerPrologue,
+                                        find_message<HandshakeInitiation>().noise_message);
+    const HandshakePayload payload = decode_handshake_payload(noise.value().get_payload()).value();
+    EXPECT_EQ(payload.versions, kSupportedVersions);
+    EXPECT_EQ(payload.features, LocalLinks::get_features());
+    const Bytes response =
+        noise->write_response(encode_handshake_payload(answer), random_).response;
+    send_to_alice(HandshakeResponse{payload.connection_id, response});
+    network_.run_for(1ms);
+  }
+
+  /// Sends `payload` in bob's name, and returns alice's answer.
+  HandshakePayload initiate_handshake(HandshakePayload payload) {
+    network_.run_for(2s);
+    payload.connection_id = ConnectionId{5};
+    payload.certificate = encode_certificate(bob_.identity->certificate);
+    const auto noise = NoiseInitiator::start_handshake(
+        bob_.identity->get_key_pair(), alice_.identity->certificate.public_key, kPeerPrologue,
+        encode_handshake_payload(payload), random_);
+    const ByteView message = noise.value().get_initiation();
+    send_to_alice(
+        HandshakeInitiation{HandshakeKeys(bob_.identity).compute_fleet_tag(message), message});
+    network_.run_for(100ms);
+    const auto completion = noise->read_response(find_message<HandshakeResponse>().noise_message);
+    return decode_handshake_payload(completion.value().payload).value();
+  }
+
+  void expect_mismatch(const std::string& detail) {
     EXPECT_THAT(std::string(alice_.core->get_peer_version_error()),
-                AllOf(HasSubstr("device 'bob'"), HasSubstr("versions 7 to 8")));
+                AllOf(HasSubstr("device 'bob'"), HasSubstr(detail)));
   }
 
   SeededRandom random_{3};
@@ -47,24 +85,8 @@ class WireVersionTest : public testing::Test {
 };
 
 TEST_F(WireVersionTest, CallerNamesTheCalleeAndClosesTheCall) {
-  ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
-  const auto is_initiation = [](const LocalNetwork::Transit& transit) {
-    return transit.datagram.payload.front() == 0x40;
-  };
-  for (int count = 0; count < 2000 && std::ranges::none_of(network_.history, is_initiation);
-       ++count)
-    network_.run_for(1ms);
-  const auto noise =
-      NoiseResponder::read_initiation(bob_.identity->get_key_pair(), kPeerPrologue,
-                                      find_message<HandshakeInitiation>().noise_message);
-  const HandshakePayload payload = decode_handshake_payload(noise.value().get_payload()).value();
-  EXPECT_EQ(payload.versions, kSupportedVersions);
-  const Bytes response =
-      noise->write_response(encode_handshake_payload({kLaterVersions}), random_).response;
-  send_to_alice(HandshakeResponse{payload.connection_id, response});
-  network_.run_for(1ms);
-
-  expect_mismatch();
+  answer_call({kLaterVersions});
+  expect_mismatch("versions 7 to 8");
   EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
 
   ASSERT_TRUE(alice_.core->open_call("bob", {}, network_.now));
@@ -73,21 +95,27 @@ TEST_F(WireVersionTest, CallerNamesTheCalleeAndClosesTheCall) {
 }
 
 TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
-  network_.run_for(2s);
-  const auto noise = NoiseInitiator::start_handshake(
-      bob_.identity->get_key_pair(), alice_.identity->certificate.public_key, kPeerPrologue,
-      encode_handshake_payload(
-          {kLaterVersions, ConnectionId{5}, encode_certificate(bob_.identity->certificate)}),
-      random_);
-  const ByteView message = noise.value().get_initiation();
-  send_to_alice(
-      HandshakeInitiation{HandshakeKeys(bob_.identity).compute_fleet_tag(message), message});
-  network_.run_for(100ms);
+  EXPECT_EQ(initiate_handshake({kLaterVersions}).versions, kSupportedVersions);
+  expect_mismatch("versions 7 to 8");
+}
 
-  expect_mismatch();
-  const auto completion = noise->read_response(find_message<HandshakeResponse>().noise_message);
-  EXPECT_EQ(decode_handshake_payload(completion.value().payload).value().versions,
-            kSupportedVersions);
+TEST_F(WireVersionTest, CallerNamesACalleeWithIncompatibleFeatures) {
+  const std::uint64_t features = LocalLinks::get_features() ^ kHopFeature;
+  answer_call({.features = features});
+  expect_mismatch(fmt::format("has wire features {:#x}", features));
+  EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
+}
+
+TEST_F(WireVersionTest, CalleeNamesACallerWithIncompatibleFeaturesAndAnswersWithItsOwn) {
+  const std::uint64_t features = LocalLinks::get_features() ^ kHopFeature;
+  EXPECT_EQ(initiate_handshake({.features = features}).features, LocalLinks::get_features());
+  expect_mismatch(fmt::format("has wire features {:#x}", features));
+}
+
+TEST_F(WireVersionTest, OptionalAndUnknownFeaturesAreNoMismatch) {
+  const std::uint64_t features = LocalLinks::get_features() ^ ~kHopFeature;
+  EXPECT_EQ(initiate_handshake({.features = features}).features, LocalLinks::get_features());
+  EXPECT_EQ(alice_.core->get_peer_version_error(), "");
 }
 
 class OutdatedNeighborTest : public WireVersionTest,

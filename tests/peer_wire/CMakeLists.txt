@@ -1,1 +1,1 @@
-roamlink_add_test(peer_wire roamlink_crypto)
+roamlink_add_test(peer_wire roamlink_call)
