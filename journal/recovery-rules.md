@@ -131,3 +131,17 @@ had gaps of up to 790 ms. The standby now applies only to two-party calls, and i
 
 The test is sensitive to load: with eight runs side by side, release 0.3.0 failed three of its four.
 The kept variant was selected by these results. The late frame of 4410445 was not traced, and is probably clock-1, which that variant does not fix.
+
+## An overdue report on a thin link
+
+`test_speech_is_on_time_on_48_kbit_s` failed in 7 of 24 runs, and in 2 of 32 with 0.3.0. The new clock was the wrong guess: its margin stayed at 16 to 17 ms.
+A trace of each frame's delay showed a cascade. One control packet delays the next frame by 10 ms, the listener reports that frame as overdue, and the speaker
+answers with probes and a copy on the same link, which add 40 ms.
+
+| Change | On time in 32 runs: least; median |
+|---|---|
+| 0.3.0 | 0.898; 0.990 |
+| Periodic proofs one at a time, not in a burst (rejected: each of them starts the cascade) | 0.942; 0.983 |
+| On a full link without an alternative, a report shows a loss only after 32 ms more (kept) | 0.963; 0.997 |
+
+The seed gate passed with the kept change, and not with the other.

@@ -11,6 +11,18 @@ constexpr Duration kMaxPacketAge = 2500ms;
 constexpr Duration kMaxPacketInterval = 40ms;
 // Enough for a working path. The memory that an outage took is freed after it.
 constexpr std::size_t kMaxIdleCapacity = 16;
+// Exceeds the time in which a thin link sends a burst of proofs, but not that of a second report.
+constexpr Duration kControlBurstDelay = 32ms;
+
+/// Returns the delay after which a report of an overdue frame shows a loss on `path`. On a full
+/// link that has no alternative, a premature recovery would add its packets to the queue.
+Duration get_overdue_delay(const Path& path, const PathManager& paths, TimePoint now) {
+  const bool is_only_route =
+      path.limits_voice(now) &&
+      std::ranges::all_of(paths.get_selector().get_standbys(),
+                          [&](const Path* standby) { return standby->has_same_links(path); });
+  return path.estimate.get_delay() + (is_only_route ? kControlBurstDelay : 2ms);
+}
 
 }  // namespace
 
@@ -87,7 +99,7 @@ bool SentPacketLog::handle_feedback(const Feedback& feedback, bool reports_overd
     if (packet.feedback_timeout != kNever)
       packet.feedback_timeout =
           std::max(packet.feedback_timeout, packet.send_time + path->estimate.get_reply_timeout());
-    const Duration delay = reports_overdue_frame ? path->estimate.get_delay() + 2ms
+    const Duration delay = reports_overdue_frame ? get_overdue_delay(*path, paths_, now)
                                                  : path->estimate.get_pessimistic_delay();
     const bool is_merely_queued = !reports_overdue_frame &&
                                   path->answered_send_time < packet.send_time &&
