@@ -96,6 +96,9 @@ void add_relay_metrics(MetricList& metrics, const RelayStats& stats) {
   metrics.add_gauge("relay_threads", "Threads that forward.", 1);
   metrics.add_gauge("relay_devices", "Devices with a binding.", stats.device_count);
   metrics.add_gauge("relay_bindings", "Proven addresses of devices.", stats.binding_count);
+  metrics.add_gauge("relay_flows", "Flows of media from speakers.", stats.flow_count);
+  metrics.add_gauge("relay_downlinks", "Devices that have recently been sent packets.",
+                    stats.downlink_count);
   metrics.add_counter("relay_received_datagrams", "Datagrams on the relay port.",
                       stats.received_count);
   metrics.add_counter("relay_sent_datagrams", "Datagrams from the relay port.", stats.sent_count);
@@ -104,10 +107,23 @@ void add_relay_metrics(MetricList& metrics, const RelayStats& stats) {
   metrics.add_counter("relay_proofs", "Address proofs that were accepted.", stats.proof_count);
   metrics.add_counter("relay_stun_responses", "STUN responses from the relay port.",
                       stats.stun_response_count);
+  metrics.add_counter("relay_flow_packets", "Flow packets and probes that were accepted.",
+                      stats.flow_packet_count);
+  metrics.add_counter("relay_flow_reports", "Flow reports to speakers.", stats.flow_report_count);
+  metrics.add_counter("relay_link_reports", "Link reports of listeners that were accepted.",
+                      stats.link_report_count);
+  metrics.add_counter("relay_overdue_reports", "Accepted link reports of an overdue packet.",
+                      stats.overdue_report_count);
+  metrics.add_counter("relay_retransmitted_packets",
+                      "Voice packets that were sent again on another link.",
+                      stats.retransmitted_count);
+  metrics.add_counter("relay_duplicate_packets", "Voice packets that had arrived before.",
+                      stats.duplicate_count);
   add_drops(metrics, "relay",
             {{"malformed", stats.malformed_count},
              {"unauthenticated", stats.unauthenticated_count},
              {"replayed", stats.replayed_count},
+             {"stale_report", stats.stale_report_count},
              {"undeliverable", stats.undeliverable_count},
              {"expired", stats.expired_count},
              {"overflow", stats.overflow_count}});

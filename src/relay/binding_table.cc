@@ -11,14 +11,20 @@ namespace {
 // The device received the cookie at its address, so a new owner gets media for at most this long.
 constexpr Duration kRecentCookieAge = 300ms;
 
-bool has_address(const Binding& binding, const UdpFlow& flow) {
-  return binding.flow.remote == flow.remote && binding.flow.channel == flow.channel;
-}
-
 /// Returns whether `request` was sent after the last one that changed `binding`, given that one
 /// process sent both.
 bool has_newer_sequence(const BindRequest& request, const Binding& binding) {
   return static_cast<std::int32_t>(request.sequence - binding.sequence) > 0;
+}
+
+/// Returns the state of the hop after `proof`, given the `previous` one.
+std::unique_ptr<HopLink> update_hop(std::unique_ptr<HopLink> previous,
+                                    const BindingTable::Proof& proof, bool is_renewal) {
+  if ((proof.request.features & kHopFeature) == 0) return nullptr;
+  std::unique_ptr<HopLink> hop = previous ? std::move(previous) : std::make_unique<HopLink>();
+  hop->record_proof(*proof.cookie_time, !is_renewal, proof.now);
+  hop->set_rank(static_cast<LinkRank>(proof.request.link_rank), proof.now);
+  return hop;
 }
 
 }  // namespace
@@ -26,6 +32,22 @@ bool has_newer_sequence(const BindRequest& request, const Binding& binding) {
 Binding* BindingTable::find_binding(BindingId id) {
   const auto entry = bindings_.find(id);
   return entry == bindings_.end() ? nullptr : &entry->second;
+}
+
+Binding* BindingTable::find_binding_or_sibling(BindingId id) {
+  Binding* binding = find_binding(id);
+  const std::uint64_t first_id = to_underlying(id) / kMaxLinkCount * kMaxLinkCount;
+  for (std::size_t link = 0; binding == nullptr && link < kMaxLinkCount; ++link)
+    binding = find_binding(BindingId{first_id + link});
+  return binding;
+}
+
+BindingTable::BindingList BindingTable::list_hop_bindings(DeviceId device) {
+  BindingList list;
+  for (const BindingId id : get_device_bindings(device)) {
+    if (Binding& binding = bindings_.at(id); binding.hop) list.push_back(&binding);
+  }
+  return list;
 }
 
 BindingTable::RouteMatch BindingTable::match_routes(const Proof& proof) {
@@ -65,7 +87,7 @@ BindingTable::Outcome BindingTable::apply_request(const Proof& proof) {
         !has_newer_sequence(request, *binding)) {
       return Outcome::kReplayed;
     }
-    if (is_same_process && !has_address(*binding, proof.flow)) {
+    if (is_same_process && !binding->has_address(proof.flow)) {
       binding->has_moved = true;
       binding->sequence = request.sequence;
     }
@@ -95,7 +117,7 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   const auto [entry, is_new] = bindings_.try_emplace(id);
   Binding& binding = entry->second;
   if (is_new) devices_[request.device].bindings.push_back(id);
-  const bool is_renewal = !is_new && has_address(binding, proof.flow);
+  const bool is_renewal = !is_new && binding.has_address(proof.flow);
   const bool is_same_process = match.table != nullptr && match.table == binding.routes;
   if (!is_new && !is_renewal && !is_same_process) {
     auto& [addresses, proof_time] = displaced_addresses_[id];
@@ -115,6 +137,7 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
           : std::max(binding.recent_proof_end_time, *proof.cookie_time + kRecentCookieAge));
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
+             .hop = update_hop(std::move(binding.hop), proof, is_renewal),
              .proof_time = proof.arrival_time,
              .cookie_time = *proof.cookie_time,
              .recent_proof_end_time = recent_proof_end_time,

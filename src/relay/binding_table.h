@@ -9,6 +9,7 @@
 
 #include "base/time_util.h"
 #include "crypto/pool_map.h"
+#include "relay/hop_link.h"
 #include "relay/relay_types.h"
 #include "relay/route_table.h"
 #include "wire/relay_messages.h"
@@ -20,6 +21,8 @@ struct Binding {
   UdpFlow flow;
   /// The table of the process that made the last proof, or null. Its links share it.
   std::shared_ptr<RouteTable> routes;
+  /// Null unless the last proof listed `kHopFeature`. It outlasts a renewal.
+  std::unique_ptr<HopLink> hop;
   /// The earliest time at which the last proof can have reached this machine.
   TimePoint proof_time = kDistantPast;
   /// When the relay issued the cookie of the last proof. Orders the proofs of different processes.
@@ -40,6 +43,9 @@ struct Binding {
   mutable std::optional<ConnectionId> last_route;
 
   [[nodiscard]] BoundAddress get_address() const { return {device, serial, link, flow}; }
+  [[nodiscard]] bool has_address(const UdpFlow& other) const {
+    return flow.remote == other.remote && flow.channel == other.channel;
+  }
   [[nodiscard]] bool covers_route(ConnectionId connection) const {
     if (last_route == connection) return true;
     if (routes == nullptr || !routes->has_route(connection, route_revision)) return false;
@@ -65,6 +71,7 @@ class BindingTable {
     /// Absent unless the request has a valid cookie for `flow`.
     std::optional<TimePoint> cookie_time;
     TimePoint arrival_time;
+    TimePoint now;
   };
 
   enum class Outcome : std::uint8_t {
@@ -75,11 +82,17 @@ class BindingTable {
     kFull,
   };
 
+  using BindingList = absl::InlinedVector<Binding*, 4>;
+
   BindingTable() = default;
   BindingTable(const BindingTable&) = delete;
   BindingTable& operator=(const BindingTable&) = delete;
 
   [[nodiscard]] Binding* find_binding(BindingId id);
+  /// Returns the binding `id` or, if there is none, any other one of its device, or null.
+  [[nodiscard]] Binding* find_binding_or_sibling(BindingId id);
+  /// Returns the bindings of `device` that have `kHopFeature`.
+  [[nodiscard]] BindingList list_hop_bindings(DeviceId device);
   /// Applies the rules of docs/formats/relay.md. A proof with a newer certificate removes the
   /// device's other bindings.
   Outcome apply_request(const Proof& proof);

@@ -1,10 +1,9 @@
 #include "relay/hold_queue.h"
 
-#include <utility>
-
 namespace roamlink {
 
-bool HoldQueue::hold_packet(const ForwardRequest& request, TimePoint arrival_time, TimePoint now) {
+bool HoldQueue::hold_packet(const ForwardRequest& request, const Delivery& delivery,
+                            TimePoint arrival_time, TimePoint now) {
   remove_expired(now);
   const auto sender = sender_packet_counts_.find(request.sender_serial);
   const auto destination = by_destination_.find(request.destination);
@@ -16,26 +15,24 @@ bool HoldQueue::hold_packet(const ForwardRequest& request, TimePoint arrival_tim
   }
   packets_.push_back({request.destination, request.sender_serial, request.traffic_class,
                       arrival_time, now, Bytes(request.packet.begin(), request.packet.end()),
-                      request.needs_recent_proof});
+                      request.needs_recent_proof, delivery});
   by_destination_[request.destination].push_back(&packets_.back());
   ++sender_packet_counts_[request.sender_serial];
   return true;
 }
 
-std::vector<HeldPacket> HoldQueue::take_packets(
-    BindingId binding, absl::FunctionRef<bool(const HeldPacket&)> is_deliverable, TimePoint now) {
+void HoldQueue::release_packets(BindingId binding,
+                                absl::FunctionRef<bool(const HeldPacket&)> try_forward,
+                                TimePoint now) {
   remove_expired(now);
-  std::vector<HeldPacket> taken;
   const auto entry = by_destination_.find(binding);
-  if (entry == by_destination_.end()) return taken;
+  if (entry == by_destination_.end()) return;
   std::erase_if(entry->second, [&](HeldPacket* held) {
-    if (!is_deliverable(*held)) return false;
-    Bytes packet = std::exchange(held->packet, {});
-    taken.emplace_back(*held).packet = std::move(packet);
+    if (!try_forward(*held)) return false;
+    held->packet = Bytes();
     return true;
   });
   if (entry->second.empty()) by_destination_.erase(entry);
-  return taken;
 }
 
 std::vector<HeldPacket> HoldQueue::copy_packets(DeviceId device, TimePoint now) {

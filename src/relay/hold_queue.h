@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time_util.h"
+#include "relay/hop_link.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -20,6 +21,7 @@ struct HeldPacket {
   TimePoint hold_time;
   Bytes packet;
   bool needs_recent_proof = false;
+  Delivery delivery;
 };
 
 /// Keeps packets for a short time, for destinations whose proof or route update may be in flight.
@@ -34,10 +36,12 @@ class HoldQueue {
   static constexpr std::size_t kMaxPacketCountPerDestination = 64;
 
   /// Returns false if a limit is reached.
-  bool hold_packet(const ForwardRequest& request, TimePoint arrival_time, TimePoint now);
-  /// Removes and returns the packets for `binding` that satisfy `is_deliverable`, oldest first.
-  [[nodiscard]] std::vector<HeldPacket> take_packets(
-      BindingId binding, absl::FunctionRef<bool(const HeldPacket&)> is_deliverable, TimePoint now);
+  bool hold_packet(const ForwardRequest& request, const Delivery& delivery, TimePoint arrival_time,
+                   TimePoint now);
+  /// Passes the packets for `binding` to `try_forward`, oldest first, and removes those for which
+  /// it returns true. It must not call this queue.
+  void release_packets(BindingId binding, absl::FunctionRef<bool(const HeldPacket&)> try_forward,
+                       TimePoint now);
   /// Returns the packets for `device`, oldest first. They remain for its other links.
   [[nodiscard]] std::vector<HeldPacket> copy_packets(DeviceId device, TimePoint now);
   void remove_expired(TimePoint now);

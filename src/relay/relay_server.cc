@@ -5,20 +5,19 @@
 
 #include "base/overloaded.h"
 #include "crypto/pool_key.h"
+#include "wire/datagram_type.h"
 #include "wire/packet_header.h"
 
 namespace roamlink {
 namespace {
 
-// Longer than a usual round trip, so that one proof answers a burst of packets.
-constexpr Duration kProofRequestInterval = 100ms;
-constexpr Duration kSweepInterval = 5s;
 // With one proof in 25 s or less, each binding is reported within its lifetime.
 constexpr Duration kReportPeriod = BindingTable::kLifetime / 2;
+constexpr std::uint64_t kRelayFeatures = kHopFeature | kFramePacketFeature;
 // The cache of senders' keys restarts at this size, about 40 MB.
 constexpr std::size_t kMaxCachedKeyCount = 500'000;
 
-/// The relay's part of P1: returns whether `packet` may be sent to the address of `binding`.
+/// P1 without `kHopFeature`: returns whether `packet` may be sent to the address of `binding`.
 bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_proof,
                     TimePoint now) {
   if (binding.has_moved) return false;
@@ -27,6 +26,16 @@ bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_p
   if (!binding.covers_route(header->connection_id)) return false;
   if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
   return now < binding.recent_proof_end_time;
+}
+
+/// A request for a recent proof is a handover of every link.
+Delivery make_delivery(const ForwardRequest& request, TimePoint now) {
+  Delivery delivery;
+  if (const auto* id = std::get_if<BindingId>(&request.destination))
+    delivery.link = static_cast<LinkId>(to_underlying(*id) % kMaxLinkCount);
+  if (request.needs_recent_proof)
+    delivery.handover = {.unanswered_time = kDistantPast, .receive_time = now};
+  return delivery;
 }
 
 bool withdraws_certificate(const BindRequest& request) {
@@ -53,6 +62,7 @@ void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoin
   pool_map_ = std::move(pool_map);
   forwarding_keys_.clear();
   bindings_.remove_revoked(*pool_map_);
+  flows_.remove_revoked(*pool_map_);
   if (!has_same_servers) request_proofs(bindings_.list_addresses(), now);
 }
 
@@ -74,12 +84,16 @@ void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now
     flow.channel = envelope->channel;
     datagram = envelope->datagram;
   }
+  const Input input{flow, datagram, now - queue_delay, now};
+  if (const std::optional<HopRequest> request = decode_hop_request(datagram)) {
+    std::visit([&](const auto& each) { handle_request(each, input); }, *request);
+    return;
+  }
   const std::optional<RelayMessage> message = decode_relay_message(datagram);
   if (!message) {
     ++stats_.malformed_count;
     return;
   }
-  const Input input{flow, datagram, now - queue_delay, now};
   std::visit(Overloaded{[&](const ForwardRequest& request) { handle_request(request, input); },
                         [&](const FanOutRequest& request) { handle_request(request, input); },
                         [&](const BindRequest& request) { handle_request(request, input); },
@@ -102,7 +116,11 @@ void RelayServer::advance(TimePoint now) {
   if (now < sweep_time_) return;
   bindings_.remove_expired(now);
   hold_queue_.remove_expired(now);
-  sweep_time_ = bindings_.get_binding_count() == 0 ? kNever : now + kSweepInterval;
+  flows_.remove_expired(now);
+  absl::erase_if(downlinks_, [&](const auto& entry) { return entry.second.is_expired(now); });
+  const bool is_empty =
+      bindings_.get_binding_count() == 0 && flows_.get_flow_count() == 0 && downlinks_.empty();
+  sweep_time_ = is_empty ? kNever : now + kSweepInterval;
 }
 
 TimePoint RelayServer::get_next_timeout() const {
@@ -114,6 +132,8 @@ RelayStats RelayServer::get_stats() const {
   stats.device_count = bindings_.get_device_count();
   stats.binding_count = bindings_.get_binding_count();
   stats.route_count = bindings_.get_route_count();
+  stats.flow_count = flows_.get_flow_count();
+  stats.downlink_count = downlinks_.size();
   stats.undeliverable_count += hold_queue_.get_expired_count();
   stats.expired_count += send_queue_.get_expired_count();
   return stats;
@@ -146,9 +166,27 @@ void RelayServer::accept_packet(const ForwardRequest& request, const Input& inpu
     forward_to_device(*device, request, input);
     return;
   }
-  Binding* binding = bindings_.find_binding(std::get<BindingId>(request.destination));
-  if (binding != nullptr && forward_to_binding(*binding, request, input)) return;
-  if (!hold_queue_.hold_packet(request, input.arrival_time, input.now))
+  const BindingId id = std::get<BindingId>(request.destination);
+  Binding* binding = bindings_.find_binding_or_sibling(id);
+  const std::optional<PacketHeader> header =
+      binding != nullptr && binding->hop ? decode_packet_header(request.packet) : std::nullopt;
+  if (header) {
+    const Downlink::Packet packet{request.packet,
+                                  header,
+                                  request.sender_serial,
+                                  request.traffic_class,
+                                  make_delivery(request, input.now),
+                                  input.arrival_time};
+    if (!forward_to_downlink(binding->device, packet, input.now))
+      hold_packet(binding->device, packet, input.now);
+    return;
+  }
+  if (binding != nullptr && make_binding_id(binding->device, binding->link) == id &&
+      forward_to_binding(*binding, request, input)) {
+    return;
+  }
+  if (!hold_queue_.hold_packet(request, make_delivery(request, input.now), input.arrival_time,
+                               input.now))
     ++stats_.undeliverable_count;
 }
 
@@ -162,7 +200,7 @@ void RelayServer::forward_to_device(DeviceId device, const ForwardRequest& reque
     forward_to_binding(*bindings_.find_binding(id), request, input);
   }
   // The device may be proving a new address at this moment.
-  hold_queue_.hold_packet(request, input.arrival_time, input.now);
+  hold_queue_.hold_packet(request, {}, input.arrival_time, input.now);
 }
 
 bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& request,
@@ -182,10 +220,26 @@ bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& req
     send_proof_request(binding.get_address(), now, request.needs_recent_proof);
   }
   if (is_forwarded) {
-    enqueue_datagram(request.sender_serial, {binding.flow, request.traffic_class, request.packet},
-                     input.arrival_time);
+    send_to_binding(binding, request.sender_serial, request.traffic_class, request.packet,
+                    input.arrival_time, now);
   }
   return is_forwarded;
+}
+
+void RelayServer::send_to_binding(const Binding& binding, std::uint32_t sender_serial,
+                                  TrafficClass traffic_class, ByteView packet,
+                                  TimePoint arrival_time, TimePoint now) {
+  if (!binding.hop || classify_datagram(packet.front()) != DatagramProtocol::kConnection) {
+    enqueue_datagram(sender_serial, {binding.flow, traffic_class, packet}, arrival_time);
+    return;
+  }
+  send_packet(binding,
+              {.bytes = packet,
+               .sender_serial = sender_serial,
+               .traffic_class = traffic_class,
+               .arrival_time = arrival_time},
+              binding.hop->record_packet(/*has_media=*/false, /*requests_report=*/false, {}, now),
+              kNever);
 }
 
 void RelayServer::send_proof_request(const BoundAddress& address, TimePoint now,
@@ -211,14 +265,15 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
                                                         get_report_period_index(input.arrival_time);
   const Outcome outcome = bindings_.apply_request(
       {request, key, input.flow,
-       cookies_.verify_cookie(request.cookie, request.serial, input.flow, now),
-       input.arrival_time});
+       cookies_.verify_cookie(request.cookie, request.serial, input.flow, now), input.arrival_time,
+       now});
   if (outcome == Outcome::kReplayed || outcome == Outcome::kFull) {
     ++(outcome == Outcome::kReplayed ? stats_.replayed_count : stats_.overflow_count);
     return;
   }
   BindResponse response{request.link, request.sequence, BindStatus::kChallenge,
                         cookies_.issue_cookie(request.serial, input.flow, now), input.flow.remote};
+  response.features = request.features & kRelayFeatures;
   if (outcome == Outcome::kChallenged) {
     send_reply(response, request.serial, key, input);
     return;
@@ -243,13 +298,7 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   enqueue_datagram(request.serial,
                    {input.flow, TrafficClass::kCheck, seal_relay_message(response, key, buffer_)},
                    input.arrival_time);
-  const auto is_released = [&](const HeldPacket& held) {
-    return is_deliverable(binding, held.packet, held.needs_recent_proof, now);
-  };
-  release_packets(hold_queue_.take_packets(id, is_released, now), input.flow);
-  if (outcome == Outcome::kBound) {
-    release_packets(hold_queue_.copy_packets(request.device, now), input.flow);
-  }
+  release_packets(binding, outcome == Outcome::kBound, now);
 }
 
 bool RelayServer::store_certificate(const BindRequest& request) {
@@ -264,11 +313,23 @@ bool RelayServer::store_certificate(const BindRequest& request) {
   return !bindings_.find_certificate(request.device).empty();
 }
 
-void RelayServer::release_packets(const std::vector<HeldPacket>& packets, const UdpFlow& flow) {
-  for (const HeldPacket& held : packets) {
-    enqueue_datagram(held.sender_serial, {flow, held.traffic_class, held.packet},
-                     held.arrival_time);
+void RelayServer::release_packets(const Binding& binding, bool is_new_address, TimePoint now) {
+  const auto send_held_packet = [&](const HeldPacket& held) {
+    send_to_binding(binding, held.sender_serial, held.traffic_class, held.packet, held.arrival_time,
+                    now);
+  };
+  const auto try_forward = [&](const HeldPacket& held) {
+    if (!is_deliverable(binding, held.packet, held.needs_recent_proof, now)) return false;
+    send_held_packet(held);
+    return true;
+  };
+  if (binding.hop) {
+    release_to_downlink(binding, now);
+  } else {
+    hold_queue_.release_packets(make_binding_id(binding.device, binding.link), try_forward, now);
   }
+  if (is_new_address)
+    std::ranges::for_each(hold_queue_.copy_packets(binding.device, now), send_held_packet);
 }
 
 void RelayServer::handle_request(const CertificateRequest& request, const Input& input) {
@@ -291,14 +352,19 @@ void RelayServer::send_reply(const RelayMessage& message, std::uint32_t serial,
   enqueue_datagram(serial, {input.flow, traffic_class, datagram}, input.arrival_time);
 }
 
-void RelayServer::enqueue_datagram(std::uint32_t serial, RelayOutput output,
-                                   TimePoint arrival_time) {
+void RelayServer::enqueue_datagram(std::uint32_t serial, RelayOutput output, TimePoint arrival_time,
+                                   TimePoint expiry_time) {
   if (output.flow.channel != 0) {
     ByteWriter writer(envelope_buffer_);
     encode_gateway_envelope({output.flow.channel, output.payload}, writer);
+    if (!writer.is_valid()) {
+      ++stats_.malformed_count;
+      return;
+    }
     output.payload = writer.get_written();
   }
-  if (!send_queue_.push_datagram(serial, output, arrival_time)) ++stats_.overflow_count;
+  if (!send_queue_.push_datagram(serial, output, arrival_time, expiry_time))
+    ++stats_.overflow_count;
 }
 
 }  // namespace roamlink

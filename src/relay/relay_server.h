@@ -13,7 +13,9 @@
 #include "crypto/relay_authentication.h"
 #include "relay/address_cookies.h"
 #include "relay/binding_table.h"
+#include "relay/downlink.h"
 #include "relay/fan_out_replay_filter.h"
+#include "relay/flow_table.h"
 #include "relay/hold_queue.h"
 #include "relay/relay_types.h"
 #include "relay/send_queue.h"
@@ -27,7 +29,7 @@ namespace roamlink {
 /// The driver passes every datagram of the relay port to `handle_datagram`, and then drains
 /// `poll_datagram` as fast as it can send. Output that it does not take expires. It also calls
 /// `advance` at `get_next_timeout()`, which need not be punctual and may produce output.
-class RelayServer {
+class RelayServer final : private Downlink::Output {
  public:
   /// Is called for each new address, and at least once per minute while it is proven again.
   using AddressObserver = std::function<void(const BoundAddress&)>;
@@ -65,6 +67,8 @@ class RelayServer {
   [[nodiscard]] RelayStats get_stats() const;
 
  private:
+  static constexpr Duration kSweepInterval = 5s;
+
   struct Input {
     const UdpFlow& flow;
     ByteView datagram;
@@ -78,6 +82,25 @@ class RelayServer {
   void handle_request(const FanOutRequest& request, const Input& input);
   void handle_request(const BindRequest& request, const Input& input);
   void handle_request(const CertificateRequest& request, const Input& input);
+  void handle_request(const LongFlowPacket& packet, const Input& input);
+  void handle_request(const ShortFlowPacket& packet, const Input& input);
+  void handle_request(const LinkReport& report, const Input& input);
+
+  /// Returns false, and counts the drop, if an authentic packet of `time` is replayed or too old.
+  bool accept_flow_packet(const RelayFlow& flow, WideHopTime time, const Input& input);
+  /// Forwards or holds `packet`, and sends the report that is due.
+  void forward_flow_packet(RelayFlow& flow, const HopFields& fields, WideHopTime time,
+                           const Downlink::Packet& packet, bool reports_flow_id,
+                           const Input& input);
+  Downlink& open_downlink(DeviceId listener, const Downlink::Context& context);
+  /// Returns false if the packet must wait for a proof or a report.
+  bool forward_to_downlink(DeviceId listener, const Downlink::Packet& packet, TimePoint now);
+  void hold_packet(DeviceId listener, const Downlink::Packet& packet, TimePoint now);
+  /// Forwards the held packets that an answer from `binding` has made deliverable.
+  void release_to_downlink(const Binding& binding, TimePoint now);
+  void send_packet(const Binding& binding, const Downlink::Packet& packet,
+                   const HopTrailer& trailer, TimePoint expiry_time) override;
+  void request_proof(const Binding& binding, TimePoint now) override;
 
   /// Sends `request`, which is one copy of a fan-out, to the relay of `server`.
   void pass_to_relay(ServerId server, const ForwardRequest& request, const SymmetricKey& key,
@@ -90,11 +113,17 @@ class RelayServer {
   void send_proof_request(const BoundAddress& address, TimePoint now, bool requires_cookie = false);
   /// Stores the certificate in `request`, and returns whether the relay now has one.
   bool store_certificate(const BindRequest& request);
-  void release_packets(const std::vector<HeldPacket>& packets, const UdpFlow& flow);
+  /// Forwards the held packets that a proof of `binding` has made deliverable.
+  void release_packets(const Binding& binding, bool is_new_address, TimePoint now);
+  /// Sends a packet that needs no selection of links, with the trailer that `binding` expects.
+  void send_to_binding(const Binding& binding, std::uint32_t sender_serial,
+                       TrafficClass traffic_class, ByteView packet, TimePoint arrival_time,
+                       TimePoint now);
   /// Answers an unproven source address, unless the answer is larger than the request.
   void send_reply(const RelayMessage& message, std::uint32_t serial, const SymmetricKey& key,
                   const Input& input);
-  void enqueue_datagram(std::uint32_t serial, RelayOutput output, TimePoint arrival_time);
+  void enqueue_datagram(std::uint32_t serial, RelayOutput output, TimePoint arrival_time,
+                        TimePoint expiry_time = kNever);
 
   ServerId server_id_;
   SymmetricKey pool_secret_;
@@ -108,6 +137,9 @@ class RelayServer {
   absl::flat_hash_map<std::uint32_t, SymmetricKey> forwarding_keys_;
   StunResponder stun_;
   BindingTable bindings_;
+  FlowTable flows_;
+  absl::flat_hash_map<DeviceId, Downlink> downlinks_;
+  Downlink unbound_downlink_;  ///< Stands in for every listener without a binding.
   HoldQueue hold_queue_;
   SendQueue send_queue_;
   Duration wall_clock_offset_{};
@@ -115,7 +147,6 @@ class RelayServer {
   TimePoint sweep_time_ = kNever;
   RelayStats stats_;
   DatagramBuffer buffer_{};
-  /// An envelope is smaller than the header that the relay removes from a packet.
   DatagramBuffer envelope_buffer_{};
 };
 

@@ -42,6 +42,8 @@ struct RelayStats {
   std::uint64_t device_count = 0;
   std::uint64_t binding_count = 0;
   std::uint64_t route_count = 0;
+  std::uint64_t flow_count = 0;
+  std::uint64_t downlink_count = 0;
 
   // Totals since the start.
   std::uint64_t received_count = 0;
@@ -49,11 +51,18 @@ struct RelayStats {
   std::uint64_t sent_byte_count = 0;
   std::uint64_t proof_count = 0;
   std::uint64_t stun_response_count = 0;
+  std::uint64_t flow_packet_count = 0;  ///< Accepted, including probes.
+  std::uint64_t flow_report_count = 0;
+  std::uint64_t link_report_count = 0;     ///< Accepted.
+  std::uint64_t overdue_report_count = 0;  ///< Those of them that say that a packet is overdue.
+  std::uint64_t retransmitted_count = 0;   ///< Voice packets that a failover sent again.
+  std::uint64_t duplicate_count = 0;       ///< Voice packets that had arrived before.
 
   // Dropped datagrams since the start, by cause.
   std::uint64_t malformed_count = 0;
   std::uint64_t unauthenticated_count = 0;  ///< A bad tag or a revoked sender.
   std::uint64_t replayed_count = 0;
+  std::uint64_t stale_report_count = 0;   ///< A link report that another has overtaken.
   std::uint64_t undeliverable_count = 0;  ///< The destination is unknown or its proof is too old.
   std::uint64_t expired_count = 0;        ///< Too long in the relay.
   std::uint64_t overflow_count = 0;       ///< A queue or a table was full.

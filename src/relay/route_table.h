@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "crypto/hop_authentication.h"
 #include "crypto/route_key.h"
 
 namespace roamlink {
@@ -21,7 +22,7 @@ class RouteTable {
 
   /// `total_route_count` is shared by all tables of a relay, and must outlive them.
   RouteTable(const SymmetricKey& key, std::size_t& total_route_count)
-      : keys_{key}, total_route_count_(total_route_count) {}
+      : keys_{key}, hop_key_(derive_hop_key(key)), total_route_count_(total_route_count) {}
   RouteTable(const RouteTable&) = delete;
   RouteTable& operator=(const RouteTable&) = delete;
   ~RouteTable() { total_route_count_ -= revisions_.size(); }
@@ -39,6 +40,8 @@ class RouteTable {
     return entry != revisions_.end() && entry->second <= revision;
   }
 
+  [[nodiscard]] const SymmetricKey& get_hop_key() const { return hop_key_; }
+
  private:
   /// A proof on a slow link can be overtaken by the updates on a fast one.
   static constexpr std::size_t kMaxKeyCount = 4;
@@ -46,6 +49,7 @@ class RouteTable {
   /// The revision that added each route.
   absl::flat_hash_map<ConnectionId, std::uint32_t> revisions_;
   absl::InlinedVector<SymmetricKey, kMaxKeyCount> keys_;  ///< Newest first.
+  SymmetricKey hop_key_;
   std::uint32_t revision_ = 0;
   std::size_t& total_route_count_;
 };

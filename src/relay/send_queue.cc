@@ -79,12 +79,13 @@ std::optional<RelayOutput> FairQueue::pop_datagram(TimePoint now) {
 }
 
 bool SendQueue::push_datagram(std::uint32_t sender_serial, const RelayOutput& output,
-                              TimePoint arrival_time) {
+                              TimePoint arrival_time, TimePoint expiry_time) {
   const bool is_file = output.traffic_class == TrafficClass::kFile;
   const bool is_media = is_file || output.traffic_class == TrafficClass::kVoice;
   return (is_file ? files_ : realtime_)
-      .push_datagram(compute_flow_key(sender_serial, output.flow.remote), output,
-                     arrival_time + (is_media ? kMaxMediaAge : kMaxControlAge));
+      .push_datagram(
+          compute_flow_key(sender_serial, output.flow.remote), output,
+          std::min(expiry_time, arrival_time + (is_media ? kMaxMediaAge : kMaxControlAge)));
 }
 
 std::optional<RelayOutput> SendQueue::pop_datagram(TimePoint now) {

@@ -68,10 +68,10 @@ class SendQueue {
   /// Files get one datagram after this many others, so that no sender can starve them.
   static constexpr std::size_t kRealtimeRunLength = 31;
 
-  /// `arrival_time` is that of the datagram that `output` forwards or answers. Returns false if it
-  /// was dropped.
-  bool push_datagram(std::uint32_t sender_serial, const RelayOutput& output,
-                     TimePoint arrival_time);
+  /// `arrival_time` is that of the datagram that `output` forwards or answers. It expires at the
+  /// limit of its class, or at `expiry_time` if that is earlier. Returns false if it was dropped.
+  bool push_datagram(std::uint32_t sender_serial, const RelayOutput& output, TimePoint arrival_time,
+                     TimePoint expiry_time = kNever);
   /// The payload is valid until the next call of any method.
   [[nodiscard]] std::optional<RelayOutput> pop_datagram(TimePoint now);
 

@@ -77,7 +77,7 @@ TEST(HoldQueueTest, LimitsEachSenderAndDestinationUntilPacketsExpire) {
     std::size_t count = 0;
     for (std::uint64_t index = 0; index < 1000; ++index) {
       const BindingId id{serial * 10'000ULL + index * id_step};
-      count += queue.hold_packet({TrafficClass::kCheck, id, serial, packet}, now, now) ? 1 : 0;
+      count += queue.hold_packet({TrafficClass::kCheck, id, serial, packet}, {}, now, now) ? 1 : 0;
     }
     return count;
   };

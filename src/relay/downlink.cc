@@ -1,0 +1,257 @@
+#include "relay/downlink.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "relay/send_queue.h"
+
+namespace roamlink {
+namespace {
+
+// Two of the intervals at which media requests reports.
+constexpr Duration kReportLifetime = 560ms;
+// Without a report, the ranks may be outdated. Further links are tried after this long.
+constexpr Duration kStartTimeout = 100ms;
+// A copy that arrives later has missed the usual deadline, and the listener discards it.
+constexpr Duration kDuplicateWindow = 200ms;
+constexpr Duration kFrameInterval = 20ms;
+constexpr Duration kMaxEstimatedInterval = 3 * kFrameInterval;
+
+TimePoint get_unanswered_time(const Binding& binding, const Downlink::Packet& packet) {
+  return binding.hop->get_unanswered_time(binding.link, packet.delivery.handover);
+}
+
+/// Returns when unanswered media suspends `binding`, if `packet` is sent at `now`.
+TimePoint get_suspension_time(const Binding& binding, const Downlink::Packet& packet,
+                              TimePoint now) {
+  return std::min(get_unanswered_time(binding, packet), now) +
+         binding.hop->get_unanswered_timeout(packet.delivery.options.allows_long_timeout);
+}
+
+/// P1: returns the time from which `packet` must not be sent to the address of `binding`.
+TimePoint get_expiry_time(const Binding& binding, const Downlink::Packet& packet, TimePoint now) {
+  if (binding.has_moved) return kDistantPast;
+  if (!packet.has_media()) return kNever;
+  if (packet.header && !binding.covers_route(packet.header->connection_id)) return kDistantPast;
+  return std::min(binding.proof_time + kMediaLeaseDuration,
+                  get_suspension_time(binding, packet, now));
+}
+
+bool is_deliverable(const Binding& binding, const Downlink::Packet& packet, TimePoint now) {
+  return now < get_expiry_time(binding, packet, now);
+}
+
+void request_proof(const Binding& binding, const Downlink::Context& context) {
+  if (!binding.has_moved && binding.hop->try_start_proof_request(context.now))
+    context.output.request_proof(binding, context.now);
+}
+
+/// Returns whether only a proof can make or keep `binding` usable for `packet` and what follows.
+bool needs_proof(const Binding& binding, const Downlink::Packet& packet, TimePoint now) {
+  // An idle device is then ready for the media that may follow.
+  if (!packet.has_media()) return now - binding.proof_time >= kMediaLeaseDuration;
+  return !is_deliverable(binding, packet, now) || binding.hop->has_report_timed_out(now);
+}
+
+/// The end of a packet is its tag, which nobody can predict.
+std::uint64_t get_fingerprint(ByteView packet) {
+  const std::size_t size = std::min(packet.size(), sizeof(std::uint64_t));
+  return ByteReader(packet.last(size)).read<std::uint64_t>(size);
+}
+
+}  // namespace
+
+std::optional<DownlinkStatus> Downlink::get_status(TimePoint now) const {
+  if (now - report_time_ >= kReportLifetime) return std::nullopt;
+  return status_;
+}
+
+Downlink::Selection Downlink::select_links(const Packet& packet, const Context& context) const {
+  const std::span<Binding*> bindings = context.bindings;
+  const TimePoint now = context.now;
+  Selection selection{get_status(now) ? DownlinkState::kConfirmed : DownlinkState::kStarting};
+  if (!packet.is_realtime()) {
+    const auto named = std::ranges::find(bindings, packet.delivery.link, &Binding::link);
+    if (named != bindings.end()) selection.selected = {*named};
+    return selection;
+  }
+  if (bindings.empty()) return selection;
+  std::ranges::sort(bindings, [](const Binding* left, const Binding* right) {
+    if (left->hop->is_better_than(*right->hop)) return true;
+    return !right->hop->is_better_than(*left->hop) && left->link < right->link;
+  });
+  Binding* const preferred = bindings[0];
+  Binding* const second = bindings.size() > 1 ? bindings[1] : nullptr;
+  if (selection.state == DownlinkState::kConfirmed &&
+      (preferred->hop->is_overdue() || !is_deliverable(*preferred, packet, now))) {
+    selection.state = DownlinkState::kFailingOver;
+  }
+  selection.selected = {preferred};
+  if (second == nullptr) return selection;
+
+  const FlowOptions& options = packet.delivery.options;
+  if (selection.state == DownlinkState::kConfirmed) {
+    if (second->hop->get_rank() > LinkRank::kStandby || !packet.has_media()) return selection;
+    if (options.is_copy && is_deliverable(*second, packet, now)) {
+      selection.selected = {second};
+    } else if (status_.has_copy_standby || options.is_emergency) {
+      selection.selected.push_back(second);
+    } else {
+      selection.idle_standby = second;
+    }
+    return selection;
+  }
+
+  const bool is_starting = selection.state == DownlinkState::kStarting;
+  if (!is_starting || second->hop->get_rank() != LinkRank::kLastResort)
+    selection.selected.push_back(second);
+  const auto is_failing = [&](const Binding* binding) {
+    return !is_deliverable(*binding, packet, now) ||
+           (is_starting && packet.has_media() &&
+            get_unanswered_time(*binding, packet) <= now - kStartTimeout);
+  };
+  if (std::ranges::all_of(selection.selected, is_failing))
+    selection.selected.assign(bindings.begin(), bindings.end());
+  return selection;
+}
+
+bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
+                           const Context& context) const {
+  const TimePoint now = context.now;
+  const Selection selection = select_links(packet, context);
+  const Duration interval = packet.delivery.interval.value_or(Duration::zero());
+  bool has_link = false;
+  for (Binding* binding : selection.selected) {
+    // The proof request goes second, so that its answer covers the packet.
+    const bool is_proof_needed = needs_proof(*binding, packet, now);
+    const TimePoint expiry_time = get_expiry_time(*binding, packet, now);
+    has_link |= now < expiry_time;
+    if (now < expiry_time && (sent_links & get_link_bit(binding->link)) == 0) {
+      sent_links |= get_link_bit(binding->link);
+      HopLink& hop = *binding->hop;
+      const bool is_due =
+          selection.state == DownlinkState::kStarting ||
+          hop.is_answer_due(get_suspension_time(*binding, packet, now), now + interval);
+      const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
+      context.output.send_packet(
+          *binding, packet, hop.record_packet(packet.has_media(), requests_report, interval, now),
+          expiry_time);
+    }
+    if (is_proof_needed) request_proof(*binding, context);
+  }
+  if (selection.idle_standby != nullptr && !is_deliverable(*selection.idle_standby, packet, now))
+    request_proof(*selection.idle_standby, context);
+  return has_link;
+}
+
+bool Downlink::forward_packet(const Packet& packet, const Context& context) {
+  input_time_ = context.now;
+  if (packet.has_media() && context.now - packet.arrival_time > SendQueue::kMaxMediaAge) {
+    ++context.stats.expired_count;
+    return true;
+  }
+  if (packet.has_media() && packet.is_realtime()) return forward_voice(packet, context);
+  LinkMask sent_links = 0;
+  return send_packet(packet, sent_links, context);
+}
+
+bool Downlink::forward_voice(Packet packet, const Context& context) {
+  const TimePoint now = context.now;
+  while (!recent_packets_.empty() && now - recent_packets_.front().send_time > kDuplicateWindow)
+    recent_packets_.pop_front();
+  const std::uint64_t fingerprint = get_fingerprint(packet.bytes);
+  for (RecentPacket& recent : recent_packets_ | std::views::reverse) {
+    if (recent.fingerprint != fingerprint || recent.packet.sender_serial != packet.sender_serial)
+      continue;
+    ++context.stats.duplicate_count;
+    packet.delivery.interval = recent.packet.delivery.interval;
+    send_packet(packet, recent.sent_links, context);
+    return true;
+  }
+
+  if (!packet.delivery.interval)
+    packet.delivery.interval = estimate_interval(packet.sender_serial, now);
+  LinkMask sent_links = 0;
+  if (!send_packet(packet, sent_links, context)) return false;
+  if (recent_packets_.size() == kMaxRecentPacketCount) recent_packets_.pop_front();
+  recent_packets_.emplace_back(fingerprint, sent_links, now, packet,
+                               Bytes(packet.bytes.begin(), packet.bytes.end()));
+  return true;
+}
+
+// The longest recent spacing, because one that is too short causes false overdue reports.
+Duration Downlink::estimate_interval(std::uint32_t sender_serial, TimePoint now) const {
+  Duration spacing{};
+  TimePoint next_time = now;
+  for (const RecentPacket& recent : recent_packets_ | std::views::reverse) {
+    if (recent.packet.sender_serial != sender_serial) continue;
+    spacing = std::max({spacing, next_time - recent.send_time, kFrameInterval});
+    next_time = recent.send_time;
+  }
+  const Duration rounded = (spacing + kFrameInterval / 2) / kFrameInterval * kFrameInterval;
+  return std::min(rounded, kMaxEstimatedInterval);
+}
+
+void Downlink::handle_probe(const Packet& probe, const Context& context) {
+  const TimePoint now = context.now;
+  input_time_ = now;
+  for (const Binding* binding : select_links(probe, context).selected) {
+    // No trailer can request a report.
+    const bool is_answer_due =
+        get_unanswered_time(*binding, probe) != kNever &&
+        binding->hop->is_answer_due(get_suspension_time(*binding, probe, now), now);
+    if (is_answer_due || needs_proof(*binding, probe, now)) request_proof(*binding, context);
+  }
+}
+
+void Downlink::handle_report(const LinkReport& report, const Binding& binding,
+                             const Context& context) {
+  input_time_ = report_time_ = context.now;
+  status_ = report.status;
+  for (const Binding* each : context.bindings) {
+    LinkRank rank = std::max(each->hop->get_rank(), LinkRank::kOther);
+    if (each->link == report.standby_link) rank = LinkRank::kStandby;
+    if (each->link == report.preferred_link) rank = LinkRank::kPreferred;
+    each->hop->set_rank(rank, context.now);
+  }
+  if (!report.is_overdue) return;
+  ++context.stats.overdue_report_count;
+  retransmit_voice(binding, context);
+}
+
+void Downlink::retransmit_voice(const Binding& failed_binding, const Context& context) {
+  for (RecentPacket& recent : recent_packets_) {
+    const LinkMask sent_links = recent.sent_links;
+    if ((sent_links & get_link_bit(failed_binding.link)) == 0 ||
+        recent.send_time <= failed_binding.hop->get_answer_time() ||
+        context.now - recent.packet.arrival_time > SendQueue::kMaxMediaAge) {
+      continue;
+    }
+    recent.packet.bytes = recent.bytes;
+    send_packet(recent.packet, recent.sent_links, context);
+    if (recent.sent_links != sent_links) ++context.stats.retransmitted_count;
+  }
+}
+
+void Downlink::describe_links(const Packet& packet, const Context& context,
+                              FlowReport& report) const {
+  const TimePoint now = context.now;
+  report.listener = get_status(now);
+  report.is_undeliverable = std::ranges::none_of(context.bindings, [&](const Binding* binding) {
+    return (packet.is_realtime() || binding->link == packet.delivery.link) &&
+           is_deliverable(*binding, packet, now);
+  });
+  // This relay knows nothing new of a link that has no binding here.
+  Handover& unanswered = report.unanswered;
+  unanswered.suspended_links = packet.delivery.handover.suspended_links;
+  for (const Binding* binding : context.bindings) {
+    const LinkMask bit = get_link_bit(binding->link);
+    unanswered.suspended_links |= bit;
+    if (now >= get_suspension_time(*binding, packet, now)) continue;
+    unanswered.suspended_links ^= bit;
+    unanswered.unanswered_age = std::max(
+        unanswered.unanswered_age, now - std::min(get_unanswered_time(*binding, packet), now));
+  }
+}
+
+}  // namespace roamlink

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "relay/binding_table.h"
+#include "relay/hop_link.h"
+#include "wire/packet_header.h"
+
+namespace roamlink {
+
+enum class DownlinkState : std::uint8_t {
+  kStarting,     ///< No recent link report. Packets take the two best links.
+  kConfirmed,    ///< Packets take the preferred link, and voice also a standby that takes copies.
+  kFailingOver,  ///< The preferred link is overdue or unusable. Packets take the two best links.
+};
+
+/// Selects the links of one listener, removes duplicates, and retransmits voice when a link fails.
+/// It is the relay's only check of P1 for bindings with `kHopFeature`. It has no timer: packets,
+/// probes and reports drive it.
+class Downlink {
+ public:
+  /// The relay discards a Downlink that has had no input for this long.
+  static constexpr Duration kLifetime = 2s;
+  static constexpr std::size_t kMaxRecentPacketCount = 64;
+
+  struct Packet {
+    ByteView bytes;  ///< Empty in a probe.
+    /// Decoded from `bytes`. Absent only in a probe.
+    std::optional<PacketHeader> header;
+    std::uint32_t sender_serial = 0;
+    TrafficClass traffic_class{};
+    Delivery delivery;
+    TimePoint arrival_time;  ///< At this machine.
+
+    /// Both count a probe as the media that it precedes.
+    [[nodiscard]] bool has_media() const { return !header || header->has_media; }
+    [[nodiscard]] bool is_realtime() const {
+      return header ? header->space == PacketSpace::kRealtime
+                    : traffic_class != TrafficClass::kFile;
+    }
+  };
+
+  class Output {
+   public:
+    /// The packet must not leave after `expiry_time`.
+    virtual void send_packet(const Binding& binding, const Packet& packet,
+                             const HopTrailer& trailer, TimePoint expiry_time) = 0;
+    virtual void request_proof(const Binding& binding, TimePoint now) = 0;
+
+   protected:
+    ~Output() = default;
+  };
+
+  struct Context {
+    /// The listener's bindings with `kHopFeature`, in any order. Methods reorder them.
+    std::span<Binding*> bindings;
+    Output& output;
+    RelayStats& stats;
+    TimePoint now;
+  };
+
+  /// Returns false if no link can take `packet`, so that it must be held.
+  bool forward_packet(const Packet& packet, const Context& context);
+  /// Requests the proofs that media in place of `probe` would need.
+  void handle_probe(const Packet& probe, const Context& context);
+  /// Applies a `report` that the HopLink of `binding` has accepted.
+  void handle_report(const LinkReport& report, const Binding& binding, const Context& context);
+  /// Sets `listener`, `is_undeliverable` and `unanswered` in the report for `packet`.
+  void describe_links(const Packet& packet, const Context& context, FlowReport& report) const;
+
+  /// Returns what the listener has recently reported.
+  [[nodiscard]] std::optional<DownlinkStatus> get_status(TimePoint now) const;
+  [[nodiscard]] bool is_expired(TimePoint now) const { return now - input_time_ > kLifetime; }
+
+ private:
+  using Links = absl::InlinedVector<Binding*, 4>;
+
+  struct Selection {
+    DownlinkState state{};
+    Links selected;  ///< These would take the packet if P1 allowed it.
+    Binding* idle_standby = nullptr;
+  };
+
+  /// A voice packet that was forwarded.
+  struct RecentPacket {
+    std::uint64_t fingerprint = 0;
+    LinkMask sent_links = 0;
+    TimePoint send_time;
+    Packet packet;  ///< Its view is not valid.
+    Bytes bytes;
+  };
+
+  [[nodiscard]] Selection select_links(const Packet& packet, const Context& context) const;
+  /// Sends `packet` on the selected links that are not in `sent_links`, and adds them there.
+  /// Returns whether P1 allows any selected link.
+  bool send_packet(const Packet& packet, LinkMask& sent_links, const Context& context) const;
+  bool forward_voice(Packet packet, const Context& context);
+  [[nodiscard]] Duration estimate_interval(std::uint32_t sender_serial, TimePoint now) const;
+  void retransmit_voice(const Binding& failed_binding, const Context& context);
+
+  DownlinkStatus status_;
+  TimePoint report_time_ = kDistantPast;
+  TimePoint input_time_ = kDistantPast;
+  std::deque<RecentPacket> recent_packets_;  ///< Oldest first.
+};
+
+}  // namespace roamlink
