@@ -141,7 +141,7 @@ void FrameReceiver::attach_feedback(RealtimePayload& payload, TimePoint now) {
   feedback.deadline_margin = get_reported_margin(clock_);
   if (const Duration slack = std::exchange(min_slack_, Duration::max()); slack != Duration::max())
     feedback.packing_slack = std::clamp(slack, Duration{}, kMaxReportedAge);
-  feedback.link_status = {links_.get_downlink_status(), builder_.refuses_frame_packets(),
+  feedback.link_status = {links_.get_downlink_status(),
                           static_cast<LinkMask>(1U << to_underlying(largest_number_link_))};
   payload.is_urgent |= state_ == State::kOverdue;
 

@@ -142,15 +142,15 @@ Priority Liveness::select_priority(const Demand& demand, TimePoint now) const {
 }
 
 void Liveness::mark_challenge(PathId path, Priority priority, TimePoint now) {
-  builder_.mark_field(DueField::kChallenge, path, priority, now);
-  builder_.mark_field(DueField::kCandidates, path, priority, now);
+  for (const DueField field : {DueField::kChallenge, DueField::kCallList, DueField::kCandidates})
+    builder_.mark_field(field, path, priority, now);
 }
 
 void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const Priority priority = select_priority(demand, now);
   attempt_time_ = now;
   // An earlier attempt that still waits for the egress takes the new priority.
-  if (!demand.reply_path && builder_.raise_priority(DueField::kCandidates, priority)) return;
+  if (!demand.reply_path && builder_.raise_challenge_priority(priority)) return;
   std::optional<PathId> path = demand.reply_path;
   if (!has_check()) {
     check_time_ = now;

@@ -1,0 +1,199 @@
+#include "call_core_v2/channel_implementation.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+namespace roamlink {
+
+using v2::DueField;
+using v2::Priority;
+
+Channel::Implementation::Implementation(const CoreContext& context, DeviceId peer,
+                                        CompletedHandshake handshake, const Sessions& sessions,
+                                        TimePoint now)
+    : context_(context),
+      calls_(sessions.calls),
+      links_(v2::get_link_table(context.links)),
+      local_id_(handshake.local_id),
+      peer_reset_token_(handshake.peer_reset_token),
+      peer_serial_(handshake.peer_certificate.serial),
+      advance_time_(now),
+      protector_(std::move(handshake.protector)),
+      paths_(context, links_, peer, sessions.owner, now),
+      clock_(context, peer, paths_, handshake.paths.send_time),
+      state_(context, sessions.calls, paths_, handshake),
+      builder_(context, sessions, links_, peer, paths_, protector_, *this),
+      liveness_(context, peer, paths_, builder_, now),
+      sender_(context, sessions, links_, paths_, builder_),
+      receiver_(context, sessions, links_, paths_, builder_, clock_.get_clock()),
+      files_(context, sessions, links_, paths_, builder_) {
+  builder_.set_allows_frame_packets((handshake.features & kFramePacketFeature) != 0);
+  paths_.set_peer_candidates(std::move(handshake.paths.peer_candidates), now);
+  if (const std::optional<Route>& route = handshake.direct_route)
+    paths_.add_hint(route->remote, route->link);
+}
+
+Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacket& packet,
+                                                             TimePoint now) {
+  assert(packet.header.space == PacketSpace::kRealtime);
+  const std::optional<RealtimePayload> payload = decode_realtime_payload(packet.content.payload);
+  std::optional<v2::PeerState> state = payload ? v2::decode_peer_state(*payload) : std::nullopt;
+  if (!state || payload->frames.empty() == packet.header.has_media) return PacketResult::kMalformed;
+  if (payload->closes_connection) return PacketResult::kClosesConnection;
+  const std::optional<PeerTime> send_time = clock_.handle_payload(packet, *payload, now);
+  if (!send_time) return PacketResult::kAccepted;
+
+  state_.handle_state(std::move(*state), now);
+  if (payload->acknowledgement) state_.handle_acknowledgement(*payload->acknowledgement);
+  if (payload->refuses_frame_packets) builder_.set_allows_frame_packets(false);
+  const std::optional<PathId> reverse_path =
+      packet.header.is_frame_packet ? std::nullopt : paths_.handle_payload(packet, *payload, now);
+  if (payload->feedback) sender_.handle_feedback(*payload, now);
+  receiver_.handle_payload(packet, *payload, *send_time, reverse_path, now);
+  if (reverse_path && !context_.input_clock.is_request_expired())
+    reply_to_payload(*payload, *reverse_path, now);
+  return PacketResult::kAccepted;
+}
+
+void Channel::Implementation::reply_to_payload(const RealtimePayload& payload, PathId reverse_path,
+                                               TimePoint now) {
+  PathId path = reverse_path;
+  if (payload.challenge) {
+    path = liveness_.handle_challenge(payload, reverse_path, now);
+    builder_.mark_response(payload, path, now);
+    if (payload.responses.empty()) reply_path_ = path;
+  }
+  if (!payload.call_list.empty()) {
+    builder_.mark_field(DueField::kAcknowledgement, path, Priority::kRecovery, now);
+  } else if (!payload.candidate_set.empty()) {
+    builder_.mark_field(DueField::kAcknowledgement, path, Priority::kUpkeep, now);
+  }
+}
+
+void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot& path,
+                                         RealtimePayload& payload, TimePoint now) {
+  switch (field) {
+    case DueField::kFeedback:
+      return receiver_.attach_feedback(payload, now);
+    case DueField::kAcknowledgement:
+      payload.acknowledgement = state_.make_acknowledgement();
+      return;
+    case DueField::kChallenge:
+      payload.challenge = paths_.create_challenge(path.id, now);
+      payload.is_urgent |= liveness_.is_in_doubt();
+      return;
+    case DueField::kChallengeRequest:
+      payload.requests_challenge = true;
+      return;
+    case DueField::kCallList:
+      return state_.attach_call_list(payload);
+    case DueField::kCandidates:
+      // The peer answers a search through a relay without them.
+      if (may_announce_candidates() &&
+          (!payload.is_urgent || !payload.responses.empty() || path.kind != v2::PathKind::kRelayed))
+        state_.attach_candidates(payload);
+      return;
+  }
+}
+
+void Channel::Implementation::stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) {
+  payload.refuses_frame_packets = protector_.refuses_frame_packets();
+  clock_.stamp_payload(link, payload, now);
+}
+
+bool Channel::Implementation::has_voice(TimePoint now) const {
+  return is_talking(now) || now - receiver_.get_frame_time() < kVoiceDuration;
+}
+
+Duration Channel::Implementation::get_min_deadline() const {
+  if (calls_.is_empty()) return {};
+  Duration deadline = kMaxFrameDeadline;
+  for (const CallState& call : calls_.get_calls())
+    deadline = std::min(deadline, call.entry.options.deadline);
+  return deadline;
+}
+
+bool Channel::Implementation::has_timely_path(Duration deadline, TimePoint now) {
+  const Duration max_delay = deadline - clock_.get_clock().get_peer_margin();
+  return std::ranges::any_of(paths_.get_snapshots(now), [&](const v2::PathSnapshot& path) {
+    return is_working(path) && path.base_delay <= max_delay;
+  });
+}
+
+bool Channel::Implementation::may_announce_candidates() const {
+  // Voice reaches a new link through the relays, but files name it.
+  const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
+  return has_transfers_ || links.empty() || !links.front().uplink.is_congested;
+}
+
+std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint now) const {
+  const bool needs_round_trip =
+      !calls_.is_empty() && (receiver_.needs_check() || !clock_.get_clock().is_bounded());
+  if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
+  // The candidates of a silent connection wait for its next keepalive.
+  if (!state_.has_due_candidates() || !may_announce_candidates()) return std::nullopt;
+  if (has_transfers_) return Priority::kRecovery;
+  return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
+}
+
+v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
+  const std::optional<PathId> primary = sender_.get_plan().primary;
+  const auto has_primary = [&] {
+    const auto path = primary ? paths_.find_snapshot(*primary, now) : std::nullopt;
+    return path && is_working(*path);
+  };
+  const auto is_down = [](const v2::LinkSnapshot& link) {
+    return link.state == v2::LinkState::kDown;
+  };
+  return {.has_sessions = has_sessions(),
+          .needs_path = is_talking(now) || !liveness_.has_confirmed_path_before() ||
+                        std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting),
+          .lacks_path = (is_talking(now) && !has_primary()) ||
+                        std::ranges::all_of(links_.get_snapshots(), is_down),
+          .check = get_check_priority(now),
+          .reply_path = reply_path_};
+}
+
+void Channel::Implementation::mark_due_checks(TimePoint now) {
+  for (const v2::DueCheck& check : paths_.get_due_checks()) {
+    if (check.is_probe) {
+      builder_.mark_probe(check.path, now, check.priority);
+      continue;
+    }
+    builder_.mark_field(DueField::kChallenge, check.path, check.priority, now);
+    builder_.mark_field(DueField::kCallList, check.path, check.priority, now);
+    if (check.requests_challenge)
+      builder_.mark_field(DueField::kChallengeRequest, check.path, check.priority, now);
+  }
+}
+
+void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
+  if (state_.update_call_list(now)) liveness_.expedite_attempt();
+  const v2::Activity activity = is_talking(now)   ? v2::Activity::kTalking
+                                : has_transfers_ ? v2::Activity::kTransferring
+                                : has_sessions() ? v2::Activity::kSilent
+                                                 : v2::Activity::kIdle;
+  paths_.set_activity(activity, get_min_deadline(), now);
+  paths_.advance(now);
+  builder_.drop_expired_packets(now);
+  sender_.send_frames(clock_.get_clock().get_peer_margin(), ignores_packing, now);
+}
+
+bool Channel::Implementation::advance(TimePoint now) {
+  advance_time_ = now;
+  send_frames(/*ignores_packing=*/false, now);
+  receiver_.advance(now);
+  liveness_.advance(get_demand(now), now);
+  reply_path_.reset();
+  mark_due_checks(now);
+  return has_transfers_ && files_.poll_path_change(now);
+}
+
+TimePoint Channel::Implementation::get_next_timeout() const {
+  return std::min({paths_.get_next_timeout(), sender_.get_next_timeout(),
+                   receiver_.get_next_timeout(), liveness_.get_next_timeout(),
+                   is_talking(advance_time_) ? talk_end_time_ : kNever});
+}
+
+}  // namespace roamlink

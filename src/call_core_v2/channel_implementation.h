@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "call_core/channel.h"
+#include "call_core_v2/clock_exchange.h"
+#include "call_core_v2/file_channel.h"
+#include "call_core_v2/frame_receiver.h"
+#include "call_core_v2/frame_sender.h"
+#include "call_core_v2/liveness.h"
+#include "call_core_v2/state_exchange.h"
+
+namespace roamlink {
+
+/// Composes the parts of one connection, and routes packets and timeouts to them. Channel calls
+/// the parts directly for everything else.
+class Channel::Implementation final : v2::FieldProvider {
+ public:
+  Implementation(const CoreContext& context, DeviceId peer, CompletedHandshake handshake,
+                 const Sessions& sessions, TimePoint now);
+
+  [[nodiscard]] PacketResult handle_packet(const IncomingPacket& packet, TimePoint now);
+  void send_frames(bool ignores_packing, TimePoint now);
+  [[nodiscard]] bool advance(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+ private:
+  friend class Channel;
+
+  /// Returns whether `path` allows media, and nothing suggests that it has failed.
+  [[nodiscard]] static bool is_working(const v2::PathSnapshot& path) {
+    return path.may_send_media && path.state < v2::PathState::kSuspect;
+  }
+
+  /// A connection has voice for this long after a frame.
+  static constexpr Duration kVoiceDuration = 400ms;
+
+  void fill_field(v2::DueField field, const v2::PathSnapshot& path, RealtimePayload& payload,
+                  TimePoint now) override;
+  void stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) override;
+
+  void reply_to_payload(const RealtimePayload& payload, PathId reverse_path, TimePoint now);
+  void mark_due_checks(TimePoint now);
+  [[nodiscard]] v2::Liveness::Demand get_demand(TimePoint now) const;
+  [[nodiscard]] std::optional<v2::Priority> get_check_priority(TimePoint now) const;
+  [[nodiscard]] bool may_announce_candidates() const;
+  [[nodiscard]] bool is_talking(TimePoint now) const { return now < talk_end_time_; }
+  [[nodiscard]] bool has_voice(TimePoint now) const;
+  [[nodiscard]] bool has_sessions() const { return has_transfers_ || !calls_.is_empty(); }
+  /// Returns zero without calls.
+  [[nodiscard]] Duration get_min_deadline() const;
+  /// Returns whether the base delay of a working path meets `deadline`.
+  [[nodiscard]] bool has_timely_path(Duration deadline, TimePoint now);
+
+  const CoreContext& context_;
+  const CallTable& calls_;
+  v2::LinkTable& links_;
+  ConnectionId local_id_;
+  ResetToken peer_reset_token_;
+  std::uint32_t peer_serial_;
+  bool has_transfers_ = false;
+  /// The way back to the last challenge since the last advance, unless that came with a response.
+  std::optional<PathId> reply_path_;
+  TimePoint talk_end_time_ = kDistantPast;
+  TimePoint advance_time_;
+  PacketProtector protector_;
+  v2::PathSet paths_;
+  v2::ClockExchange clock_;
+  v2::StateExchange state_;
+  v2::PacketBuilder builder_;
+  v2::Liveness liveness_;
+  v2::FrameSender sender_;
+  v2::FrameReceiver receiver_;
+  v2::FileChannel files_;
+};
+
+}  // namespace roamlink
