@@ -170,7 +170,7 @@ void Channel::Implementation::mark_due_checks(TimePoint now) {
 
 void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
   if (state_.update_call_list(now)) liveness_.expedite_attempt();
-  const v2::Activity activity = is_talking(now)   ? v2::Activity::kTalking
+  const v2::Activity activity = is_talking(now)  ? v2::Activity::kTalking
                                 : has_transfers_ ? v2::Activity::kTransferring
                                 : has_sessions() ? v2::Activity::kSilent
                                                  : v2::Activity::kIdle;

@@ -81,8 +81,9 @@ void FrameReceiver::expect_next_packet(const CallState& call, const RealtimePayl
   const Cadence& cadence = call.receive_cadence;
   frame_time_ = now;
   state_ = cadence.is_in_talkspurt() ? State::kListening : State::kSilent;
-  const std::size_t frame_count =
-      payload.precedes_pair ? kMaxPackedFrameCount : is_frame_relayed_ ? payload.frames.size() : 1;
+  const std::size_t frame_count = payload.precedes_pair ? kMaxPackedFrameCount
+                                  : is_frame_relayed_   ? payload.frames.size()
+                                                        : 1;
   const Duration packing_delay = static_cast<int>(frame_count - 1) * cadence.get_interval();
   state_timeout_ = cadence.get_overdue_time(
       packing_delay + (is_frame_relayed_ ? kRelayedOverdueMargin : kDirectOverdueMargin));

@@ -12,8 +12,8 @@ namespace roamlink::v2 {
 /// Passes the peer's frames to their calls, and returns feedback.
 ///
 /// A relay reports on the frames that it forwards, so those get feedback only once a second. Frames
-/// on a direct path get it on request, and within 200 ms. Both get it at the end of a talkspurt, and
-/// once when the next frame is overdue.
+/// on a direct path get it on request, and within 200 ms. Both get it at the end of a talkspurt,
+/// and once when the next frame is overdue.
 class FrameReceiver {
  public:
   FrameReceiver(const CoreContext& context, const Channel::Sessions& sessions, LinkTable& links,
@@ -64,13 +64,13 @@ class FrameReceiver {
   PacketBuilder& builder_;
   const PeerClock& clock_;
 
-  std::uint64_t number_limit_ = 0;  ///< One more than the largest packet number.
+  std::uint64_t number_limit_ = 0;     ///< One more than the largest packet number.
   std::uint32_t received_bits_ = ~0U;  ///< Bit i: packet `number_limit_` - 1 - i has arrived.
   LinkId largest_number_link_{};
   LinkId frame_link_{};  ///< Of the newest frame.
   bool is_frame_relayed_ = false;
   State state_ = State::kSilent;
-  std::optional<PathId> direct_path_;  ///< Back to the source of unreported direct frames.
+  std::optional<PathId> direct_path_;         ///< Back to the source of unreported direct frames.
   absl::InlinedVector<Arrival, 1> arrivals_;  ///< The newest packets with frames, oldest first.
   Duration min_slack_ = Duration::max();      ///< Since the last feedback.
   TimePoint frame_time_ = kDistantPast;

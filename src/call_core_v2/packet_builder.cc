@@ -378,13 +378,14 @@ bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,
     count = count_fitting_frames(frames, begin);
     // A repetition is not worth a packet of its own.
     if (begin + count <= frames.repeated_count) continue;
-    VoicePacket& packet = voice_packets_.emplace_back(VoicePacket{
-        .call = frames.call.id,
-        .first_sequence = frames.frames[begin]->sequence,
-        .frame_count = static_cast<std::uint16_t>(count),
-        .repeated_count = static_cast<std::uint16_t>(std::max(frames.repeated_count, begin) - begin),
-        .next_interval = frames.next_interval,
-        .deadline = frames.frames[begin + count - 1]->deadline});
+    VoicePacket& packet = voice_packets_.emplace_back(
+        VoicePacket{.call = frames.call.id,
+                    .first_sequence = frames.frames[begin]->sequence,
+                    .frame_count = static_cast<std::uint16_t>(count),
+                    .repeated_count =
+                        static_cast<std::uint16_t>(std::max(frames.repeated_count, begin) - begin),
+                    .next_interval = frames.next_interval,
+                    .deadline = frames.frames[begin + count - 1]->deadline});
     is_sent |= send_voice_packet(packet, *primary_path, &*primary_path, now);
     for (const PathId copy : copies) {
       if (const std::optional<PathSnapshot> path = paths_.find_snapshot(copy, now))

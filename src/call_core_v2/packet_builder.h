@@ -147,7 +147,8 @@ class PacketBuilder final : public PacketSource {
   [[nodiscard]] ByteView seal_payload(const RealtimePayload& payload, DatagramBuffer& buffer,
                                       TimePoint now);
   [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, const CallState& call,
-                                     const PathSnapshot& path, bool requests_feedback, DatagramBuffer& buffer, TimePoint now);
+                                     const PathSnapshot& path, bool requests_feedback,
+                                     DatagramBuffer& buffer, TimePoint now);
   /// `primary` is null for a retransmission.
   bool send_voice_packet(VoicePacket& packet, const PathSnapshot& path, const PathSnapshot* primary,
                          TimePoint now);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "call_core/pair_rules.h"
-#include "path/relay_detour.h"
+#include "call_core/relay_detour.h"
 
 namespace roamlink {
 namespace {

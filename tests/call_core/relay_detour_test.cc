@@ -1,4 +1,4 @@
-#include "path/relay_detour.h"
+#include "call_core/relay_detour.h"
 
 #include <gtest/gtest.h>
 
