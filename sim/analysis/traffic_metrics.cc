@@ -117,11 +117,15 @@ void measure_phone_traffic(const AnalysisContext& context, const FrameTotals& to
         const Index peer = context.connections.find_peer(phone, *sample.connection_id);
         talking_share = talk_map.is_talking(peer, sample.bucket) ? 1 : 0;
       }
+      // A phone's link reports are caused by those of its calls that talk.
+      const double report_bytes = talking_share > 0 ? sample.link_report_bytes : 0;
+      const double sample_talk_bytes =
+          report_bytes + talking_share * (sample.total_bytes - report_bytes);
       if (sample.bucket >= fault_bucket) {
         all_bytes += sample.total_bytes;
-        talk_bytes += talking_share * sample.total_bytes;
+        talk_bytes += sample_talk_bytes;
       } else {
-        steady_talk_bytes += talking_share * sample.total_bytes;
+        steady_talk_bytes += sample_talk_bytes;
         const bool is_silent_connection = sample.connection_id && talking_share == 0;
         check_bytes += is_silent_connection ? sample.total_bytes : sample.check_bytes;
       }

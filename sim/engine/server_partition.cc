@@ -12,8 +12,6 @@ constexpr std::size_t kSocketBufferSize = 5000;
 /// The size of one `recvmmsg` batch.
 constexpr std::size_t kRegistryBatchSize = 64;
 constexpr Duration kMinTimerInterval = 10us;
-constexpr std::size_t kMaxHeldOriginCount = 4096;
-constexpr Duration kMaxHoldTime = 2s;
 
 /// An old disk is a backup from halfway between the start of the run and the crash.
 RunTime get_backup_time(const ServerOutage& crash) { return crash.interval.start / 2; }
@@ -109,8 +107,7 @@ void ServerPartition::run_relay() {
   }
   if (relay_->get_next_timeout() <= read_clock()) {
     relay_->advance(read_clock());
-    std::vector<RelayedPacket> no_packets;
-    drain_relay(no_packets, now_);
+    drain_relay(now_);
   }
 }
 
@@ -132,32 +129,21 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
   }
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
                           queue_delay);
-  std::vector<RelayedPacket> packets = list_fan_out_copies(datagram);
-  if (packets.empty() && datagram.origin.path_kind == PathKind::kRelayed)
-    packets.push_back({get_packet_key(find_peer_packet(datagram.payload)), datagram.origin});
-  if (packets.size() > 1) {
-    const Duration copy_cost = static_cast<int>(packets.size() - 1) * pool_.relay_datagram_cost;
+  const std::size_t packet_count = relay_tracker_.begin_input(datagram, now_);
+  if (packet_count > 1) {
+    const Duration copy_cost = static_cast<int>(packet_count - 1) * pool_.relay_datagram_cost;
     idle_time += copy_cost;
     add_to_bucket(record_.relay_cpu, now_, copy_cost);
   }
-  // A packet for a device may go to some bindings now and to others after their next proof.
-  const bool is_request = !packets.empty();
-  if (is_request && datagram.origin.is_addressed_to_device) hold_origin(packets.front());
-  drain_relay(packets, idle_time);
-  if (pool_.forwards_without_proof) forward_without_proof(datagram, is_request && packets.empty());
-  for (const RelayedPacket& packet : packets) {
+  drain_relay(idle_time);
+  const auto [dropped, is_duplicate] = relay_tracker_.end_input(now_);
+  if (is_duplicate) get_trace().add_datagram(datagram, std::nullopt, now_);
+  if (pool_.forwards_without_proof)
+    forward_without_proof(datagram, packet_count > 0 && dropped.empty());
+  for (const RelayedPacket& packet : dropped) {
     record_drop({datagram.source, datagram.destination, packet.origin}, DropCause::kNotForwarded,
                 now_);
-    hold_origin(packet);
   }
-}
-
-void ServerPartition::hold_origin(const RelayedPacket& packet) {
-  if (held_origins_.size() % kMaxHeldOriginCount == kMaxHeldOriginCount - 1) {
-    absl::erase_if(held_origins_,
-                   [&](const auto& entry) { return now_ - entry.second.send_time > kMaxHoldTime; });
-  }
-  held_origins_[packet.packet_key] = packet.origin;
 }
 
 void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_forwarded) {
@@ -173,17 +159,11 @@ void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_fo
   }
 }
 
-void ServerPartition::drain_relay(std::vector<RelayedPacket>& packets, RunTime send_time) {
+void ServerPartition::drain_relay(RunTime send_time) {
   while (const std::optional<RelayOutput> output = relay_->poll_datagram(read_clock())) {
-    DatagramOrigin origin{.send_time = now_, .traffic_class = output->traffic_class};
-    const std::uint64_t key = get_packet_key(find_peer_packet(output->payload));
-    if (const auto packet = std::ranges::find(packets, key, &RelayedPacket::packet_key);
-        packet != packets.end()) {
-      origin = packet->origin;
-      packets.erase(packet);
-    } else if (const auto entry = held_origins_.find(key); entry != held_origins_.end()) {
-      origin = entry->second;
-    }
+    DatagramOrigin origin =
+        relay_tracker_.match_output(output->payload, send_time, now_)
+            .value_or(DatagramOrigin{.send_time = now_, .traffic_class = output->traffic_class});
     origin.is_for_gateway = output->flow.channel != 0;
     add_to_bucket<std::uint64_t>(
         record_.relay_bytes, now_,

@@ -7,6 +7,7 @@
 #include "registry/registry_server.h"
 #include "relay/relay_server.h"
 #include "sim/engine/partition.h"
+#include "sim/network/relay_tracker.h"
 
 namespace roamlink::sim {
 
@@ -46,9 +47,7 @@ class ServerPartition final : public Partition {
 
   /// Acts as a relay that takes the source of any bind request for proven.
   void forward_without_proof(const Datagram& datagram, bool is_forwarded);
-  /// Sends the relay's output, and removes from `packets` those that it included.
-  void drain_relay(std::vector<RelayedPacket>& packets, RunTime send_time);
-  void hold_origin(const RelayedPacket& packet);
+  void drain_relay(RunTime send_time);
   void send_datagram(ServerPort port, const SocketAddress& remote, const DatagramOrigin& origin,
                      ByteView payload, RunTime send_time);
   [[nodiscard]] bool is_cut_off(const SocketAddress& remote, Direction direction) const;
@@ -78,8 +77,7 @@ class ServerPartition final : public Partition {
   absl::flat_hash_map<BindingId, SocketAddress> unproven_addresses_;
   std::deque<QueuedDatagram> relay_queue_;  ///< Only fills while the process is paused.
   std::vector<RunTime> relay_idle_times_;
-  /// The origins of packets that the relay may forward later, by the last bytes of the packet.
-  absl::flat_hash_map<std::uint64_t, DatagramOrigin> held_origins_;
+  RelayTracker relay_tracker_;
 };
 
 }  // namespace roamlink::sim

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "roamlink/environment.h"
 #include "sim/world/reachability.h"
+#include "wire/hop_messages.h"
 
 namespace roamlink::sim {
 
@@ -39,6 +40,16 @@ struct FirstHop {
   PathKind path_kind{};  ///< Of the whole path.
 };
 
+/// What a phone's datagram is in the protocol of flows (wire/hop_messages.h).
+enum class HopRole : std::uint8_t { kNone, kFlowPacket, kProbe, kLinkReport };
+
+/// One transmission of a packet by a relay that added a trailer. Such a relay selects the links,
+/// repeats packets and limits unanswered media.
+struct RelayDelivery {
+  RunTime send_time{};
+  Duration wait_time{};  ///< For which the relay had kept the packet.
+};
+
 /// What an outside observer knows about the sender of a datagram. It survives a relay.
 struct DatagramOrigin {
   RunTime send_time{};
@@ -59,7 +70,9 @@ struct DatagramOrigin {
   bool has_relay_header = false;
   bool is_for_gateway = false;   ///< This hop ends at a crew gateway, which is to forward it.
   bool is_from_gateway = false;  ///< `phone` forwards it for another.
+  HopRole hop_role = HopRole::kNone;
   std::optional<FirstHop> first_hop;
+  std::optional<RelayDelivery> relay_delivery;
 };
 
 struct Datagram {
@@ -81,11 +94,34 @@ using DatagramPointer = std::unique_ptr<Datagram>;
 
 /// The last four bytes identify an IP address of the address plan within its family.
 [[nodiscard]] std::uint64_t pack_address(const SocketAddress& address);
-/// Returns what remains of `payload` without the headers of tunnels and relays.
+
+/// The headers around a packet between phones.
+struct PacketLayers {
+  /// Without a packet, the innermost message. Of a short flow packet, the part that is not elided.
+  ByteView packet;
+  bool is_for_gateway = false;
+  bool is_from_gateway = false;
+  std::optional<DeviceId> member;  ///< The far end, if a tunnel names a phone.
+  std::optional<ServerId> server;  ///< The far end, if a tunnel names a server.
+  ByteView relay_datagram;         ///< The whole of either request.
+  std::optional<ForwardRequest> forward_request;
+  std::optional<HopRequest> hop_request;
+
+  template <typename Message>
+  [[nodiscard]] const Message* find_hop_request() const {
+    return hop_request ? std::get_if<Message>(&*hop_request) : nullptr;
+  }
+};
+/// Precondition: `payload` is not empty.
+[[nodiscard]] PacketLayers remove_headers(ByteView payload);
+/// Returns what remains of `payload` without the headers of tunnels and relays. A trailer stays.
 [[nodiscard]] ByteView find_peer_packet(ByteView payload);
 /// Every packet between phones ends with an authentication tag, which identifies it.
 [[nodiscard]] std::uint64_t get_packet_key(ByteView packet);
 
+/// Sets `connection_id` and `lease_key`. `destination_key` identifies what the lease is for.
+void set_connection(ConnectionId connection_id, std::uint64_t destination_key,
+                    DatagramOrigin& origin);
 /// Sets the fields of `origin` that follow from the header of a shared packet.
 void inspect_shared_packet(ByteView header, DatagramOrigin& origin);
 

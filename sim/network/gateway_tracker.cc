@@ -36,6 +36,8 @@ void GatewayTracker::inherit_origin(Datagram& datagram) const {
   origin.is_addressed_to_device = entry->second.is_addressed_to_device;
   origin.connection_id = entry->second.connection_id;
   origin.lease_key = entry->second.lease_key;
+  origin.hop_role = entry->second.hop_role;
+  origin.relay_delivery = entry->second.relay_delivery;
 }
 
 void restore_first_hop(DatagramOrigin& origin) {

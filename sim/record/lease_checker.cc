@@ -49,6 +49,12 @@ RunTime get_takeover_time(const World& world, const Datagram& datagram, RunTime 
   return epoch->start;
 }
 
+/// Returns when the last party that limits unanswered media sent the packet: the relay if it added a
+/// trailer, and otherwise the phone.
+RunTime get_release_time(const DatagramOrigin& origin) {
+  return origin.relay_delivery ? origin.relay_delivery->send_time : origin.send_time;
+}
+
 }  // namespace
 
 void LeaseChecker::observe_send(const Datagram& datagram, RunTime now) {
@@ -145,7 +151,7 @@ void LeaseChecker::add_evidence(const Datagram& datagram, RunTime now) {
   evidence.last_arrival_time = std::max(evidence.last_arrival_time, now);
   evidence.last_transit_time = now - origin.send_time;
   evidence.min_transit_time = std::min(evidence.min_transit_time, evidence.last_transit_time);
-  evidence.first_stray_send_time = kEndOfTime;
+  evidence.first_stray_time = kEndOfTime;
   evidence.receiver = datagram.target_phone;
   evidence.sender_network = origin.path_end.network;
 }
@@ -170,26 +176,34 @@ LeaseChecker::LeaseEvidence* LeaseChecker::check_lease(const Datagram& datagram,
 
 void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& evidence,
                                      RunTime now) {
-  const RunTime send_time = datagram.origin.send_time;
-  evidence.first_stray_send_time = std::min(evidence.first_stray_send_time, send_time);
+  const DatagramOrigin& origin = datagram.origin;
+  const RunTime release_time = get_release_time(origin);
+  evidence.first_stray_time = std::min(evidence.first_stray_time, release_time);
   const RunTime takeover_time = get_takeover_time(world_, datagram, now);
+  StrayStart& start = stray_starts_[{origin.phone, *origin.connection_id, datagram.target_phone,
+                                     datagram.target_end.link, takeover_time}];
+  start = {std::min(start.send_time, origin.send_time), std::min(start.release_time, release_time)};
+  // The paths' uplinks differ in delay, which neither the phone nor a relay can see alone.
+  const Duration all_paths_duration =
+      std::min(origin.send_time - start.send_time, release_time - start.release_time);
+  const Duration duration = std::max(release_time - evidence.first_stray_time, all_paths_duration);
   // The answers travel for about as long as the fastest packet did. Both terms are zero if no
   // packet has arrived.
   const Duration rtt =
       evidence.last_transit_time + std::min(evidence.min_transit_time, evidence.last_transit_time);
-  const bool may_wait_longer = datagram.origin.traffic_class == TrafficClass::kFile ||
+  const bool may_wait_longer = origin.traffic_class == TrafficClass::kFile ||
                                world_.scenario.voice.deadline > kDefaultFrameDeadline;
   const Duration limit =
       kMaxUnansweredTime + (may_wait_longer && rtt > kMaxVoiceRtt ? 2 * rtt : Duration::zero());
-  if (send_time <= evidence.first_stray_send_time + limit + kClockTolerance &&
-      send_time <= takeover_time + kDirectLeaseDuration + kClockTolerance) {
+  if (duration <= limit + kClockTolerance &&
+      release_time <= takeover_time + kDirectLeaseDuration + kClockTolerance) {
     return;
   }
   add_violation(
       Check::kStrayMedia, datagram, now,
       fmt::format("{} has had the address since {:.3f} s, and media to it began at {:.3f} s",
                   world_.phones[datagram.target_phone].name, to_seconds(takeover_time),
-                  to_seconds(evidence.first_stray_send_time)));
+                  to_seconds(release_time - duration)));
 }
 
 void LeaseChecker::add_violation(Check check, const Datagram& datagram, RunTime now,

@@ -2,6 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+#include <tuple>
+
 #include "sim/record/run_record.h"
 
 namespace roamlink::sim {
@@ -11,6 +14,9 @@ namespace roamlink::sim {
 /// A direct lease needs an answered challenge, so media may only follow an earlier packet of the
 /// same connection that reached the peer at the same address. A relay may forward media only to an
 /// address whose cookie the process with that connection has returned, with a route proof.
+///
+/// Media is stray if it reaches a phone other than the one that chose its connection id. Its limit
+/// holds for each path, and for all paths of a connection to one address.
 class LeaseChecker {
  public:
   LeaseChecker(const World& world, RunRecord& record, ObserverRecord& observer_record)
@@ -29,13 +35,21 @@ class LeaseChecker {
   struct LeaseEvidence {
     RunTime first_arrival_time = kEndOfTime;
     RunTime last_arrival_time{};
-    RunTime first_stray_send_time = kEndOfTime;
+    RunTime first_stray_time = kEndOfTime;  ///< See `get_release_time`.
     Duration min_transit_time = Duration::max();
     Duration last_transit_time{};
     Index receiver = kNoIndex;
     Index sender_network = kNoIndex;
     bool has_carried_media = false;
   };
+
+  /// The first stray media of one connection at one address, over any path.
+  struct StrayStart {
+    RunTime send_time = kEndOfTime;
+    RunTime release_time = kEndOfTime;
+  };
+  /// The sender, the connection, the link that the media reaches, and since when it has the address.
+  using StrayKey = std::tuple<Index, ConnectionId, Index, LinkId, RunTime>;
 
   struct IssuedCookie {
     std::uint64_t flow_key = 0;
@@ -59,6 +73,7 @@ class LeaseChecker {
   RunRecord& record_;
   ObserverRecord& observer_record_;
   absl::flat_hash_map<std::uint64_t, LeaseEvidence> evidence_;
+  std::map<StrayKey, StrayStart> stray_starts_;
   absl::flat_hash_map<std::uint64_t, IssuedCookie> cookies_;
   RunTime sweep_time_{};
   absl::flat_hash_map<std::uint64_t, std::vector<Proof>> proofs_;  ///< By relay and address.

@@ -106,6 +106,7 @@ struct TrafficSample {
   std::uint32_t check_bytes = 0;
   std::uint32_t total_bytes = 0;
   std::uint32_t control_bytes = 0;  ///< All but voice and feedback.
+  std::uint32_t link_report_bytes = 0;
 };
 
 /// A voice datagram that the network or a server dropped.

@@ -5,6 +5,29 @@
 #include "sim/world/address_plan.h"
 
 namespace roamlink::sim {
+namespace {
+
+/// Returns the fields of a message of wire/hop_messages.h, or "" for any other datagram.
+std::string describe_hop_message(const Datagram& datagram) {
+  if (datagram.payload.empty()) return "";
+  const PacketLayers layers = remove_headers(datagram.payload);
+  if (const auto* report = layers.find_hop_request<LinkReport>()) {
+    return fmt::format(" (link report{}, level {:.2f}, preferred link {})",
+                       report->is_overdue ? ", overdue" : "", report->status.level,
+                       to_underlying(report->preferred_link));
+  }
+  if (const std::optional<FlowReport> report = decode_flow_report(layers.packet)) {
+    return fmt::format(" (flow report, hop {}{}, unanswered {:.0f} ms)", to_underlying(report->hop),
+                       report->is_undeliverable ? ", undeliverable" : "",
+                       to_milliseconds(report->unanswered.unanswered_age));
+  }
+  if (datagram.origin.hop_role == HopRole::kProbe) return " (probe)";
+  const Duration wait_time = datagram.origin.relay_delivery.value_or(RelayDelivery{}).wait_time;
+  if (wait_time == Duration::zero()) return "";
+  return fmt::format(" (kept {:.1f} ms)", to_milliseconds(wait_time));
+}
+
+}  // namespace
 
 void TraceLog::add_event(Index phone, Index peer, RunTime now, std::string_view text) {
   entries_.push_back({now, phone, peer, {}, fmt::format("{} {}", world_.phones[phone].name, text)});
@@ -43,7 +66,7 @@ void TraceLog::describe_datagram(const Datagram& datagram, std::optional<DropCau
        fmt::format("  {}{} {}{}{} {} B {}: {}", route, datagram.destination.to_string(),
                    kTrafficClassNames[to_underlying(origin.traffic_class)],
                    origin.has_media ? "+media" : "",
-                   origin.is_addressed_to_device ? " (to device)" : "", datagram.get_ip_size(),
+                   origin.is_addressed_to_device ? " (to device)" : describe_hop_message(datagram), datagram.get_ip_size(),
                    header, fate)});
 }
 

@@ -28,6 +28,7 @@ void TrafficRecorder::observe_send(const Datagram& datagram) {
   TrafficSample& sample = samples[entry->second];
   const auto size = static_cast<std::uint32_t>(datagram.get_ip_size());
   sample.total_bytes += size;
+  if (origin.hop_role == HopRole::kLinkReport) sample.link_report_bytes += size;
   if (origin.traffic_class == TrafficClass::kCheck) sample.check_bytes += size;
   if (origin.traffic_class != TrafficClass::kVoice &&
       origin.traffic_class != TrafficClass::kFeedback)

@@ -56,7 +56,9 @@ void CallWorkload::record_arrival(const Datagram& datagram, RunTime now) {
   batch_paths_.emplace_back(
       origin.phone, FramePath{origin.path_end.link, datagram.target_end.link, origin.path_kind,
                               origin.family, datagram.destination.get_family()});
-  const Duration delay = now - origin.send_time;
+  // A relay's retransmission is late by its own choice, which excuses no loss.
+  const Duration delay =
+      now - origin.send_time - origin.relay_delivery.value_or(RelayDelivery{}).wait_time;
   if (delay > context_.world.scenario.voice.deadline - kSlowArrivalSlack) {
     context_.record.phones[context_.phone].slow_arrivals.push_back(
         {origin.send_time, origin.phone, delay});

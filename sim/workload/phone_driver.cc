@@ -22,6 +22,7 @@ PhoneDriver::PhoneDriver(const PhoneObservers& observers, const World& world, In
       violations_(observers.violations),
       trace_(observers.trace),
       send_(std::move(send)),
+      flows_(world),
       identity_(std::move(identity)),
       random_(world.seed, phone),
       application_(observers, world, phone, storage_.get_file_system()) {
@@ -75,6 +76,7 @@ void PhoneDriver::read_queued_datagrams() {
 }
 
 void PhoneDriver::deliver_datagram(Datagram& datagram, RunTime now) {
+  flows_.observe_arrival(datagram);
   if (cpu_) {
     if (is_running_ || phone_.is_running(now)) cpu_->queue_datagram(std::move(datagram), now);
     if (!is_running_) return;
@@ -130,7 +132,10 @@ void PhoneDriver::send_datagram(const Route& route, TrafficClass traffic_class, 
       return;
     }
   }
-  send_(make_phone_datagram(world_, index_, route, traffic_class, payload, send_time));
+  DatagramPointer datagram =
+      make_phone_datagram(world_, index_, route, traffic_class, payload, send_time);
+  flows_.observe_send(*datagram);
+  send_(std::move(datagram));
 }
 
 std::optional<Bytes> PhoneDriver::load_value(std::string_view key) {

@@ -4,6 +4,7 @@
 
 #include "crypto/identity.h"
 #include "platform/io/clock_monitors.h"
+#include "sim/network/flow_tracker.h"
 #include "sim/record/phone_random.h"
 #include "sim/workload/application.h"
 #include "sim/workload/phone_cpu.h"
@@ -58,6 +59,7 @@ class PhoneDriver final : private DatagramSink, private StateCache {
   ViolationLog& violations_;
   TraceLog& trace_;
   SendFunction send_;
+  FlowTracker flows_;
   Instant now_;
   SuspendDetector suspend_detector_;
   RunTime next_timeout_ = kEndOfTime;
