@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "call_core/core_context.h"
@@ -33,11 +35,33 @@ class FileChannel final : public PeerChannel {
   void report_path_timeout(PathId path, TimePoint now) override;
 
  private:
+  /// A path, with the link of the peer if it is relayed.
+  struct Option {
+    FilePath path;
+    Duration cost{};
+    bool is_local = false;
+    bool is_congested = false;
+  };
+  using Options = absl::InlinedVector<Option, 4>;
+
+  struct Usage {
+    TimePoint send_time = kDistantPast;
+    TimePoint timeout_time = kDistantPast;  ///< Of a timeout that no acknowledgement has followed.
+  };
+
+  /// Returns the cheapest option of each pair of a local and a remote link, by ascending cost.
+  [[nodiscard]] Options select_options(TimePoint now);
+  /// `remote` is null if the peer has not announced the link.
+  void add_option(const PathSnapshot& path, const LinkCandidates* remote, Options& options,
+                  TimePoint now) const;
+  [[nodiscard]] Duration get_cost(const PathSnapshot& path, PathId id, TimePoint now) const;
+
   const CoreContext& context_;
   Channel::Sessions sessions_;
   LinkTable& links_;
   PathSet& paths_;
   PacketBuilder& builder_;
+  absl::flat_hash_map<PathId, Usage> usages_;  ///< By `FilePath::id`.
   std::vector<FilePath> file_paths_;
   std::size_t path_hash_ = 0;
 };

@@ -44,6 +44,11 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
       std::chrono::duration<double>(static_cast<double>(packet.size) / packet.send_rate));
 }
 
+double PathSender::get_pacing_rate(TimePoint now) const {
+  const double rate = controller_.get_pacing_rate(now);
+  return std::min(rate, path_.max_bytes_per_s.value_or(rate));
+}
+
 bool PathSender::is_blocked() const {
   const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_.get_window() &&
                               size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
@@ -53,6 +58,7 @@ bool PathSender::is_blocked() const {
 void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
   connection_rate_ = connection_rate;
   path_.serves_calls = path.serves_calls;
+  path_.max_bytes_per_s = path.max_bytes_per_s;
   handle_move(path.move_time);
   if (path.limits_voice) controller_.yield_to_voice(now);
 }
@@ -62,7 +68,7 @@ void PathSender::verify_path(TimePoint now) {
 }
 
 std::size_t PathSender::choose_packet_size(TimePoint now) {
-  const double rate = controller_.get_pacing_rate(now);
+  const double rate = get_pacing_rate(now);
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
   if (rate > kFullPacketRate) sends_small_packets_ = false;
   return sends_small_packets_ ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
@@ -108,7 +114,7 @@ bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, Time
   packet.number = *number;
   packet.send_time = now;
   send_time_ = now;
-  packet.send_rate = controller_.get_pacing_rate(now);
+  packet.send_rate = get_pacing_rate(now);
   packet.delivered_size = delivered_size_;
   packet.delivered_time = delivered_time_;
   size_in_flight_ += packet.size;

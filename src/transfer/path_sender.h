@@ -29,7 +29,7 @@ class PathSender {
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
   /// Returns the pacing rate, or 0 if the path is within one local network or has failed.
   [[nodiscard]] double get_remote_rate(TimePoint now) const {
-    return is_responsive() && !estimate_.is_local() ? controller_.get_pacing_rate(now) : 0;
+    return is_responsive() && !estimate_.is_local() ? get_pacing_rate(now) : 0;
   }
   [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
@@ -80,6 +80,7 @@ class PathSender {
   };
 
   [[nodiscard]] static Duration get_packet_interval(const SentPacket& packet);
+  [[nodiscard]] double get_pacing_rate(TimePoint now) const;
   [[nodiscard]] std::size_t choose_packet_size(TimePoint now);
   bool send_packet(const FileSegment& segment, SentPacket packet, TimePoint now);
   void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
