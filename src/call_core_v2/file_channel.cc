@@ -202,16 +202,14 @@ std::optional<std::uint64_t> FileChannel::send_file_packet(PathId path, PacketSp
 
 void FileChannel::send_transfer_control(std::optional<PathId> path, ByteView payload,
                                         TimePoint now) {
-  if (path && builder_.send_transfer_packet(get_base_id(*path), PacketSpace::kTransferControl,
-                                            payload, {}, now,
-                                            find_named_link(*path).value_or(LinkId{}))) {
-    return;
-  }
+  const auto send_on_path = [&](std::optional<PathId> id) {
+    return id && builder_.send_transfer_packet(get_base_id(*id), PacketSpace::kTransferControl,
+                                               payload, {}, now,
+                                               find_named_link(*id).value_or(LinkId{}));
+  };
+  if (send_on_path(path)) return;
   const Options options = select_options(now);
-  if (options.empty()) return;
-  const FilePath& best = options.front().path;
-  builder_.send_transfer_packet(get_base_id(best.id), PacketSpace::kTransferControl, payload, {},
-                                now, best.remote_link);
+  send_on_path(options.empty() ? paths_.find_control_path(now) : options.front().path.id);
 }
 
 void FileChannel::record_file_acknowledgement(PathId path, TimePoint send_time, TimePoint now) {
