@@ -20,14 +20,16 @@ void FlowTracker::observe_send(Datagram& datagram) {
   const Index server = find_server(world_, datagram, layers);
   if (const auto* packet = layers.find_hop_request<ShortFlowPacket>()) {
     // A short packet without a flow report is a defect, for which `at` throws.
-    const DeviceId listener = listeners_.at({server, packet->shard, packet->flow});
+    const Hop& hop = flows_.at({server, packet->shard, packet->flow});
+    origin.listener = hop.listener;
     origin.has_media = true;
-    set_connection(connections_.at(listener), to_underlying(listener), origin);
+    set_connection(hop.connection, to_underlying(hop.listener), origin);
   } else if (const auto* long_packet = layers.find_hop_request<LongFlowPacket>()) {
     const DeviceId listener = long_packet->listener;
-    hops_[long_packet->hop] = {server, listener, get_shard_byte(layers.relay_datagram)};
     if (origin.connection_id) {
       connections_[listener] = *origin.connection_id;
+      hops_[long_packet->hop] = {server, listener, get_shard_byte(layers.relay_datagram),
+                                 *origin.connection_id};
     } else if (const auto entry = connections_.find(listener); entry != connections_.end()) {
       origin.connection_id = entry->second;
     }
@@ -40,7 +42,7 @@ void FlowTracker::observe_arrival(const Datagram& datagram) {
   if (!report || !report->flow) return;
   if (const auto entry = hops_.find(report->hop); entry != hops_.end()) {
     const Hop& hop = entry->second;
-    listeners_[{hop.server, hop.shard, *report->flow}] = hop.listener;
+    flows_[{hop.server, hop.shard, *report->flow}] = hop;
   }
 }
 

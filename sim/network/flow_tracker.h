@@ -24,13 +24,14 @@ class FlowTracker {
     Index server = kNoIndex;
     DeviceId listener{};
     std::uint8_t shard = 0;
+    ConnectionId connection{};
   };
 
   const World& world_;
   absl::flat_hash_map<HopId, Hop> hops_;
   /// By server, shard byte and flow id.
-  absl::flat_hash_map<std::tuple<Index, std::uint8_t, FlowId>, DeviceId> listeners_;
-  /// The connection of the last long flow packet to each listener.
+  absl::flat_hash_map<std::tuple<Index, std::uint8_t, FlowId>, Hop> flows_;
+  /// For probes: the connection of the last long flow packet to each listener.
   absl::flat_hash_map<DeviceId, ConnectionId> connections_;
 };
 

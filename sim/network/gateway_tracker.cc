@@ -37,6 +37,7 @@ void GatewayTracker::inherit_origin(Datagram& datagram) const {
   origin.connection_id = entry->second.connection_id;
   origin.lease_key = entry->second.lease_key;
   origin.hop_role = entry->second.hop_role;
+  origin.listener = entry->second.listener;
   origin.relay_delivery = entry->second.relay_delivery;
 }
 

@@ -33,8 +33,6 @@ struct FilePath {
   bool limits_voice = false;
   /// This device had voice within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
-  /// The path's part of what voice leaves of the local link. Absent if unlimited.
-  std::optional<double> max_bytes_per_s;
   /// This path's part of the file allowance of its links. Absent if unlimited.
   std::optional<double> max_bytes_per_s;
 };

@@ -185,7 +185,14 @@ def classify_packet(packet):
     payload = packet.payload
     if packet.protocol != 17 or not payload:
         return "tcp" if packet.protocol == 6 else "other"
-    if 0x78 <= payload[0] <= 0x7F:
+    if payload[0] == 0x6F:
+        return "check_or_feedback"
+    if payload[0] == 0x7E:
+        return "voice"
+    if payload[0] == 0x7F:
+        # A long flow packet has its traffic class in byte 15. A probe's is that of a check.
+        return {0: "voice", 5: "file"}.get(payload[15] & 0x07, "check_or_feedback")
+    if 0x78 <= payload[0] <= 0x7D:
         return "handshake" if payload[13] in (0x40, 0x41) else "addressed"
     if 0x70 <= payload[0] <= 0x77:
         payload = payload[11:]

@@ -9,6 +9,7 @@ using sim::Index;
 using sim::PathKind;
 
 constexpr std::size_t kMaxLabelSize = 1500 - kLinkMtu;
+constexpr std::size_t kPacketKeySize = 8;
 constexpr std::size_t kTimeSize = 7;   // 2 years of nanoseconds.
 constexpr std::size_t kIndexSize = 3;  // As in the address plan.
 
@@ -131,20 +132,39 @@ std::optional<Hop> remove_label(const sim::World& world, sim::Datagram& datagram
   return hop;
 }
 
-std::optional<Hop> remove_relay_label(const sim::World& world, sim::Datagram& datagram) {
+Bytes insert_relay_label(ByteView packet, const sim::DatagramOrigin& origin,
+                         sim::RunTime due_time) {
+  const ByteView key = packet.last(kPacketKeySize);
+  sim::Datagram head{.origin = origin, .payload = {packet.begin(), key.begin()}};
+  append_label(head, {HopKind::kRelay, due_time});
+  Bytes labeled(head.payload.begin(), head.payload.end());
+  labeled.insert(labeled.end(), key.begin(), key.end());
+  return labeled;
+}
+
+std::optional<Hop> remove_relay_label(const sim::World& world, sim::Datagram& datagram,
+                                      std::size_t trailer_size) {
   const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram.payload);
-  const ByteView packet = envelope ? envelope->datagram : datagram.payload;
+  const ByteView content = envelope ? envelope->datagram : datagram.payload;
+  if (content.size() < trailer_size + kPacketKeySize) return std::nullopt;
+  const ByteView packet = content.first(content.size() - trailer_size);
   const std::optional<SharedPacket> shared = decode_shared_packet(packet);
-  if (!shared) return remove_label(world, datagram);
-  sim::Datagram body{.origin = datagram.origin,
-                     .payload = {shared->body.begin(), shared->body.end()}};
-  const std::optional<Hop> hop = remove_label(world, body);
-  datagram.origin = body.origin;
-  sim::inspect_shared_packet(shared->header, datagram.origin);
+  const ByteView labeled = shared ? shared->body : packet.first(packet.size() - kPacketKeySize);
+  sim::Datagram part{.origin = datagram.origin, .payload = {labeled.begin(), labeled.end()}};
+  const std::optional<Hop> hop = remove_label(world, part);
+  datagram.origin = part.origin;
+
   Bytes payload(datagram.payload.begin(), datagram.payload.end());
   ByteWriter writer(payload);
-  writer.reserve_bytes(payload.size() - packet.size());
-  encode_shared_packet({shared->header, body.payload, shared->trailer}, writer);
+  writer.reserve_bytes(payload.size() - content.size());
+  if (shared) {
+    sim::inspect_shared_packet(shared->header, datagram.origin);
+    encode_shared_packet({shared->header, part.payload, shared->trailer}, writer);
+  } else {
+    writer.write_bytes(part.payload);
+    writer.write_bytes(packet.last(kPacketKeySize));
+  }
+  writer.write_bytes(content.last(trailer_size));
   datagram.payload.assign(writer.get_written().begin(), writer.get_written().end());
   return hop;
 }

@@ -27,8 +27,15 @@ void append_label(sim::Datagram& datagram, const Hop& hop);
 /// Removes the label from `datagram.payload` and sets the fields that it has. Returns nothing if
 /// the payload does not end with a label of a phone of `world`.
 [[nodiscard]] std::optional<Hop> remove_label(const sim::World& world, sim::Datagram& datagram);
-/// The same for a datagram from a relay. A shared packet has its label at the end of its body.
+
+/// Returns `packet` with the label of a hop through a relay before its last 8 bytes, by which
+/// relays detect duplicates and which their trailers authenticate.
+[[nodiscard]] Bytes insert_relay_label(ByteView packet, const sim::DatagramOrigin& origin,
+                                       sim::RunTime due_time);
+/// As `remove_label`, for a datagram from a relay that ends with `trailer_size` bytes of its own. A
+/// shared packet has its label at the end of its body.
 [[nodiscard]] std::optional<Hop> remove_relay_label(const sim::World& world,
-                                                    sim::Datagram& datagram);
+                                                    sim::Datagram& datagram,
+                                                    std::size_t trailer_size);
 
 }  // namespace roamlink::load

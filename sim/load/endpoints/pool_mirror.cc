@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "crypto/hop_authentication.h"
 #include "crypto/pool_key.h"
 #include "crypto/random_sources.h"
 #include "crypto/relay_authentication.h"
 #include "sim/load/endpoints/datagram_label.h"
+#include "sim/network/gateway_tracker.h"
 #include "sim/world/address_plan.h"
 
 namespace roamlink::load {
@@ -99,36 +101,59 @@ void PoolMirror::correct_observed_address(sim::Datagram& datagram, sim::Index ph
   datagram.payload.assign(sealed.begin(), sealed.end());
 }
 
-void PoolMirror::label_forward_request(sim::Datagram& datagram, sim::RunTime due_time) const {
+void PoolMirror::label_request(const sim::World& world, sim::Datagram& datagram,
+                               sim::RunTime due_time) const {
   auto& payload = datagram.payload;
-  const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(payload);
-  const ByteView sealed = envelope ? envelope->datagram : payload;
-  const std::optional<RelayMessage> message = decode_relay_message(sealed);
-  if (const auto* const fan_out = message ? std::get_if<FanOutRequest>(&*message) : nullptr) {
-    // The label joins the body, which every listener gets.
-    sim::Datagram body{.origin = datagram.origin,
-                       .payload = {fan_out->body.begin(), fan_out->body.end()}};
-    append_label(body, {HopKind::kRelay, due_time});
-    FanOutRequest labeled = *fan_out;
-    labeled.body = body.payload;
-    DatagramBuffer buffer;
-    const ByteView resealed = seal_relay_message(
-        labeled, derive_forwarding_key(pool_secret_, labeled.sender_serial), buffer);
-    payload.assign(resealed.begin(), resealed.end());
-    return;
-  }
-  const auto* const request = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
-  if (request == nullptr) return;
-  const SymmetricKey key = derive_forwarding_key(pool_secret_, request->sender_serial);
-  if (!verify_relay_tag(sealed, key)) return;
+  const sim::PacketLayers layers = sim::remove_headers(payload);
+  DatagramBuffer buffer;
+  const ByteView labeled = datagram.origin.hop_role == sim::HopRole::kFlowPacket
+                               ? label_flow_packet(world, layers, datagram.origin, due_time, buffer)
+                               : label_relay_message(layers, datagram.origin, due_time, buffer);
+  if (labeled.empty()) return;
+  payload.resize(payload.size() - layers.relay_datagram.size());  // A gateway's envelope stays.
+  payload.insert(payload.end(), labeled.begin(), labeled.end());
+}
 
-  const std::size_t request_offset = payload.size() - sealed.size();
-  payload.erase(payload.end() - kRelayTagSize, payload.end());  // It now ends with the packet.
-  append_label(datagram, {HopKind::kRelay, due_time});
-  payload.insert(payload.end(), kRelayTagSize, 0);
-  ByteWriter writer(MutableByteView(payload).subspan(request_offset));
-  writer.reserve_bytes(writer.get_remaining_size() - kRelayTagSize);
-  std::ignore = append_relay_tag(key, writer);
+ByteView PoolMirror::label_relay_message(const sim::PacketLayers& layers,
+                                         const sim::DatagramOrigin& origin, sim::RunTime due_time,
+                                         DatagramBuffer& buffer) const {
+  if (std::optional<ForwardRequest> request = layers.forward_request) {
+    const SymmetricKey key = derive_forwarding_key(pool_secret_, request->sender_serial);
+    if (!verify_relay_tag(layers.relay_datagram, key)) return {};
+    const Bytes packet = insert_relay_label(request->packet, origin, due_time);
+    request->packet = packet;
+    return seal_relay_message(*request, key, buffer);
+  }
+  std::optional<RelayMessage> message = decode_relay_message(layers.relay_datagram);
+  auto* const fan_out = message ? std::get_if<FanOutRequest>(&*message) : nullptr;
+  if (fan_out == nullptr) return {};
+  // The label joins the body, which every listener gets.
+  sim::Datagram body{.origin = origin, .payload = {fan_out->body.begin(), fan_out->body.end()}};
+  append_label(body, {HopKind::kRelay, due_time});
+  fan_out->body = body.payload;
+  return seal_relay_message(*fan_out, derive_forwarding_key(pool_secret_, fan_out->sender_serial),
+                            buffer);
+}
+
+ByteView PoolMirror::label_flow_packet(const sim::World& world, const sim::PacketLayers& layers,
+                                       const sim::DatagramOrigin& origin, sim::RunTime due_time,
+                                       DatagramBuffer& buffer) const {
+  sim::DatagramOrigin speaker = origin;
+  sim::restore_first_hop(speaker);
+  const SymmetricKey key = derive_forwarding_key(pool_secret_, kFirstPhoneSerial + speaker.phone);
+  const TimePoint send_time = world.phones[speaker.phone].clock.read(speaker.send_time);
+  if (const auto* const short_packet = layers.find_hop_request<ShortFlowPacket>()) {
+    ByteWriter writer(buffer);
+    restore_frame_packet(*short_packet, origin.connection_id.value(), writer);
+    return seal_short_flow_packet(origin.listener, short_packet->flow, short_packet->fields,
+                                  insert_relay_label(writer.get_written(), origin, due_time), key,
+                                  buffer, expand_hop_time(short_packet->fields.time, send_time));
+  }
+  LongFlowPacket long_packet = *layers.find_hop_request<LongFlowPacket>();
+  const Bytes packet = insert_relay_label(long_packet.packet, origin, due_time);
+  long_packet.packet = packet;
+  return seal_long_flow_packet(long_packet, key, buffer,
+                               expand_hop_time(long_packet.fields.time, send_time));
 }
 
 }  // namespace roamlink::load

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "crypto/fleet_authority.h"
+#include "crypto/relay_authentication.h"
 #include "sim/network/datagram.h"
 #include "sim/workload/fleet.h"
 
@@ -30,13 +31,21 @@ class PoolMirror {
                                                const SocketAddress& planned) const;
   [[nodiscard]] std::optional<Service> find_service(const SocketAddress& real_address) const;
 
-  /// If `datagram` is an authentic ForwardRequest, appends a label to the packet inside.
-  void label_forward_request(sim::Datagram& datagram, sim::RunTime due_time) const;
+  /// If `datagram` asks a relay to forward a packet, labels that packet and seals the request again.
+  void label_request(const sim::World& world, sim::Datagram& datagram, sim::RunTime due_time) const;
   /// A relay reports the address of a real socket. If `datagram` is such a report to `phone`,
   /// replaces that address by the one that the phone's modelled NAT assigned, its destination.
   void correct_observed_address(sim::Datagram& datagram, sim::Index phone) const;
 
  private:
+  /// Each returns the labeled request in `buffer`, or an empty view if `layers` has none.
+  [[nodiscard]] ByteView label_relay_message(const sim::PacketLayers& layers,
+                                             const sim::DatagramOrigin& origin,
+                                             sim::RunTime due_time, DatagramBuffer& buffer) const;
+  [[nodiscard]] ByteView label_flow_packet(const sim::World& world, const sim::PacketLayers& layers,
+                                           const sim::DatagramOrigin& origin, sim::RunTime due_time,
+                                           DatagramBuffer& buffer) const;
+
   sim::Fleet fleet_;
   SymmetricKey pool_secret_{};
   std::vector<SocketAddress> base_addresses_;

@@ -1,6 +1,7 @@
 #include "sim/load/endpoints/socket_partition.h"
 
 #include "platform/io/clock.h"
+#include "call_core/local_links.h"
 #include "sim/load/endpoints/datagram_label.h"
 #include "sim/world/sampler.h"
 #include "wire/datagram_type.h"
@@ -128,7 +129,7 @@ void SocketPartition::send_to_server(Socket& socket, sim::Datagram& datagram, si
   if (!mirror.find_service(service)) return;
   socket.phone = datagram.origin.phone;
   socket.public_addresses[service] = datagram.source;
-  mirror.label_forward_request(datagram, now + server_round_trip_);
+  mirror.label_request(get_world(), datagram, now + server_round_trip_);
   send_datagram(socket, service, datagram.payload);
 }
 
@@ -177,12 +178,18 @@ void SocketPartition::receive_from_server(sim::DatagramPointer datagram, sim::Ru
       classify_datagram(envelope ? envelope->datagram.front() : datagram->payload.front());
   sim::DatagramOrigin& origin = datagram->origin;
   sim::RunTime due_time = now + server_round_trip_;
+  const bool has_trailer = protocol == DatagramProtocol::kConnection &&
+                           (LocalLinks::get_features() & kHopFeature) != 0;
   if (protocol == DatagramProtocol::kRegistry || protocol == DatagramProtocol::kRelay) {
     origin.send_time = now;
     origin.traffic_class =
         protocol == DatagramProtocol::kRelay ? TrafficClass::kCheck : TrafficClass::kRegistration;
-  } else if (const std::optional<Hop> hop = remove_relay_label(get_world(), *datagram)) {
+    if (is_hop_message(sim::find_peer_packet(datagram->payload)))
+      origin.traffic_class = TrafficClass::kFeedback;
+  } else if (const std::optional<Hop> hop =
+                 remove_relay_label(get_world(), *datagram, has_trailer ? kHopTrailerSize : 0)) {
     due_time = hop->due_time;
+    if (has_trailer) origin.relay_delivery = {.send_time = std::max(due_time, now)};
     record_relayed_packet(*datagram, now - (due_time - server_round_trip_), now);
   } else {
     return;
