@@ -14,8 +14,9 @@ constexpr Duration kStorageTime = 2s;
 
 std::size_t RelayTracker::begin_input(const Datagram& datagram, RunTime now) {
   if (now >= sweep_time_) {
-    absl::erase_if(origins_,
-                   [now](const auto& entry) { return now - entry.second.store_time > kStorageTime; });
+    absl::erase_if(origins_, [now](const auto& entry) {
+      return now - entry.second.store_time > kStorageTime;
+    });
     sweep_time_ = now + kStorageTime;
   }
   requests_ = list_fan_out_copies(datagram);
@@ -56,7 +57,8 @@ std::optional<DatagramOrigin> RelayTracker::match_output(ByteView payload, RunTi
 
 RelayTracker::Remainder RelayTracker::end_input(RunTime now) {
   Remainder remainder{std::exchange(requests_, {})};
-  if (remainder.dropped.size() == 1 && remainder.dropped[0].origin.hop_role == HopRole::kFlowPacket) {
+  if (remainder.dropped.size() == 1 &&
+      remainder.dropped[0].origin.hop_role == HopRole::kFlowPacket) {
     const auto entry = origins_.find(remainder.dropped[0].packet_key);
     if (entry != origins_.end() && entry->second.was_sent) return {.is_duplicate = true};
   }

@@ -6,8 +6,8 @@
 
 namespace roamlink::sim {
 
-/// Carries the origins of packets through one relay, which may send a packet at once, later, several
-/// times or never. A packet is identified by `get_packet_key`.
+/// Carries the origins of packets through one relay, which may send a packet at once, later,
+/// several times or never. A packet is identified by `get_packet_key`.
 class RelayTracker {
  public:
   /// The requests of one input that had no output.
@@ -18,8 +18,8 @@ class RelayTracker {
 
   /// Takes the datagram that the relay handles next. Returns how many packets it asks to forward.
   std::size_t begin_input(const Datagram& datagram, RunTime now);
-  /// Returns the origin of the packet in the relay's output `payload`, or nothing if the relay wrote
-  /// it. Throws `std::logic_error` for media of unknown origin, which no checker would see.
+  /// Returns the origin of the packet in the relay's output `payload`, or nothing if the relay
+  /// wrote it. Throws `std::logic_error` for media of unknown origin, which no checker would see.
   [[nodiscard]] std::optional<DatagramOrigin> match_output(ByteView payload, RunTime send_time,
                                                            RunTime now);
   /// Call it after the last output for the input.

@@ -49,8 +49,8 @@ RunTime get_takeover_time(const World& world, const Datagram& datagram, RunTime 
   return epoch->start;
 }
 
-/// Returns when the last party that limits unanswered media sent the packet: the relay if it added a
-/// trailer, and otherwise the phone.
+/// Returns when the last party that limits unanswered media sent the packet: the relay if it added
+/// a trailer, and otherwise the phone.
 RunTime get_release_time(const DatagramOrigin& origin) {
   return origin.relay_delivery ? origin.relay_delivery->send_time : origin.send_time;
 }
@@ -187,7 +187,8 @@ void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
   // The paths' uplinks differ in delay, which neither the phone nor a relay can see alone.
   const Duration all_paths_duration =
       std::min(origin.send_time - start.send_time, release_time - start.release_time);
-  const Duration duration = std::max(release_time - evidence.first_stray_time, limits_all_paths_ ? all_paths_duration : Duration{});
+  const Duration duration = std::max(release_time - evidence.first_stray_time,
+                                     limits_all_paths_ ? all_paths_duration : Duration{});
   // The answers travel for about as long as the fastest packet did. Both terms are zero if no
   // packet has arrived.
   const Duration rtt =

@@ -48,7 +48,8 @@ class LeaseChecker {
     RunTime send_time = kEndOfTime;
     RunTime release_time = kEndOfTime;
   };
-  /// The sender, the connection, the link that the media reaches, and since when it has the address.
+  /// The sender, the connection, the link that the media reaches, and since when it has the
+  /// address.
   using StrayKey = std::tuple<Index, ConnectionId, Index, LinkId, RunTime>;
 
   struct IssuedCookie {

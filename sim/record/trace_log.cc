@@ -66,8 +66,8 @@ void TraceLog::describe_datagram(const Datagram& datagram, std::optional<DropCau
        fmt::format("  {}{} {}{}{} {} B {}: {}", route, datagram.destination.to_string(),
                    kTrafficClassNames[to_underlying(origin.traffic_class)],
                    origin.has_media ? "+media" : "",
-                   origin.is_addressed_to_device ? " (to device)" : describe_hop_message(datagram), datagram.get_ip_size(),
-                   header, fate)});
+                   origin.is_addressed_to_device ? " (to device)" : describe_hop_message(datagram),
+                   datagram.get_ip_size(), header, fate)});
 }
 
 std::string TraceLog::describe_link(Index phone, LinkId link) const {

@@ -31,7 +31,8 @@ class PoolMirror {
                                                const SocketAddress& planned) const;
   [[nodiscard]] std::optional<Service> find_service(const SocketAddress& real_address) const;
 
-  /// If `datagram` asks a relay to forward a packet, labels that packet and seals the request again.
+  /// If `datagram` asks a relay to forward a packet, labels that packet and seals the request
+  /// again.
   void label_request(const sim::World& world, sim::Datagram& datagram, sim::RunTime due_time) const;
   /// A relay reports the address of a real socket. If `datagram` is such a report to `phone`,
   /// replaces that address by the one that the phone's modelled NAT assigned, its destination.
