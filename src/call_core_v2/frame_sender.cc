@@ -148,7 +148,7 @@ void FrameSender::update_plan(TimePoint now) {
   std::ranges::for_each(plan_.copies, retransmit);
   // On a path that has just carried frames, their report is the answer.
   for (const PathId id : plan_.probes) {
-    if (paths_.needs_report(id, /*is_primary=*/true, now)) builder_.mark_probe(id);
+    if (paths_.needs_report(id, /*is_primary=*/true, now)) builder_.mark_probe(id, now);
   }
 }
 

@@ -43,7 +43,7 @@ VoiceFrame make_voice_frame(const PendingFrame& frame, CallNumber call, bool is_
 
 /// Returns how many of `frames` from `begin` on fit the smallest MTU; at least one.
 std::size_t count_fitting_frames(const PacketBuilder::Frames& frames, std::size_t begin) {
-  std::size_t size = estimate_encoded_size({});
+  std::size_t size = estimate_encoded_size(RealtimePayload{});
   std::size_t end = begin;
   for (; end < frames.frames.size(); ++end) {
     const bool is_repeated = end < frames.repeated_count;
