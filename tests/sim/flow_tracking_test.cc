@@ -1,5 +1,6 @@
 #include "base/random.h"
 #include "crypto/hop_authentication.h"
+#include "crypto/pool_map.h"
 #include "sim/network/flow_tracker.h"
 #include "sim/network/relay_tracker.h"
 #include "sim/record/lease_checker.h"
