@@ -1,27 +1,18 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "call_core/channel.h"
 #include "call_core_v2/link_table.h"
-#include "call_core_v2/path_types.h"
+#include "call_core_v2/packet_log.h"
+#include "call_core_v2/path_checks.h"
 #include "wire/hop_messages.h"
 #include "wire/realtime_payload.h"
 
 namespace roamlink::v2 {
-
-/// A probe or a challenge that `path` needs.
-struct DueCheck {
-  PathId path{};
-  Priority priority{};
-  bool is_probe = false;  ///< An empty flow packet. Otherwise, a full packet with a challenge.
-  /// The packet sets `RealtimePayload::requests_challenge`, for hole punching.
-  bool requests_challenge = false;
-};
 
 /// What the next packet on a relayed path needs. `flow` is set if the short form is allowed.
 struct FlowHeader {
@@ -49,7 +40,7 @@ class PathSet final : public FlowObserver {
           TimePoint now);
   PathSet(const PathSet&) = delete;
   PathSet& operator=(const PathSet&) = delete;
-  ~PathSet();
+  ~PathSet() = default;
 
   // Changes of either device.
 
@@ -101,7 +92,7 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
   /// Valid after `advance`. A check stays due until its packet is recorded or its challenge
   /// created.
-  [[nodiscard]] std::span<const DueCheck> get_due_checks() const;
+  [[nodiscard]] std::span<const DueCheck> get_due_checks() const { return checks_.get_due_checks(); }
 
   // Timers and results.
 
@@ -116,8 +107,47 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<PathId> find_reverse_path(const IncomingPacket& packet) const;
   [[nodiscard]] std::vector<PathStatus> get_statuses(TimePoint now) const;
   /// Returns when the peer, and not only a relay, last answered; or `kDistantPast`.
-  [[nodiscard]] TimePoint get_answer_time() const;
-  [[nodiscard]] const CandidateSet& get_peer_candidates() const;
+  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  /// Returns when a relay last reported that it can deliver to the peer, or `kDistantPast`.
+  [[nodiscard]] TimePoint get_relay_answer_time() const { return relay_answer_time_; }
+  [[nodiscard]] const CandidateSet& get_peer_candidates() const { return table_.get_peer_candidates(); }
+
+ private:
+  struct PendingChallenge {
+    ChallengeToken token{};
+    SentChallenge sent;
+  };
+
+  void handle_response(const ChallengeResponse& response, TimePoint now);
+  void handle_feedback(const RealtimePayload& payload, TimePoint now);
+  /// Records that the packet of `send_time` on the direct `path` has reached the peer.
+  void record_delivery(Path& path, TimePoint send_time, TimePoint now);
+  void record_direct_arrival(Path& path, const PacketLog::Entry& entry, std::uint32_t timestamp, TimePoint now);
+  void trigger_challenges(LinkId remote_link, TimePoint now);
+  void record_media(Path& path, bool is_voice, TimePoint now);
+  void mark_usable(Path& path, TimePoint now);
+  void mark_suspect(Path& path, TimePoint now);
+  void mark_failed(Path& path, TimePoint now);
+  /// Applies the timeouts of `path` up to `input_time`, and returns the next.
+  [[nodiscard]] TimePoint advance_path(Path& path, TimePoint input_time, TimePoint now);
+  /// Returns when an answer on `path` is overdue, or `kNever`.
+  [[nodiscard]] TimePoint get_overdue_time(const Path& path, TimePoint now) const;
+  /// Returns the relayed path for an answer to a packet that a relay delivered on `link`.
+  [[nodiscard]] std::optional<PathId> find_reply_path(LinkId link, TimePoint now) const;
+
+  const CoreContext& context_;
+  LinkTable& links_;
+  Channel::Owner& owner_;
+  PathDemand demand_;
+  PathTable table_;
+  MediaLedger ledger_;
+  PathMetrics metrics_;
+  PathChecks checks_;
+  PacketLog packets_;
+  std::vector<PendingChallenge> challenges_;
+  TimePoint answer_time_ = kDistantPast;
+  TimePoint relay_answer_time_ = kDistantPast;
+  TimePoint timeout_ = kNever;
 };
 
 }  // namespace roamlink::v2

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <variant>
+
+#include "call_core/pair_rules.h"
+#include "call_core_v2/path_types.h"
+#include "call_core_v2/relay_flow.h"
+#include "call_core_v2/unanswered_media.h"
+#include "link/link_estimator.h"
+
+namespace roamlink::v2 {
+
+/// How long a direct lease lasts, from the send time of its challenge.
+inline constexpr Duration kLeaseDuration = 5s;
+/// A path fails, and loses its lease, after this many unanswered challenges.
+inline constexpr std::uint8_t kMaxUnansweredCount = 3;
+/// The longest interval between two requests for a report or feedback on a path in use.
+inline constexpr Duration kMaxRequestInterval = 160ms;
+
+/// Where the far end of a path comes from.
+enum class PathOrigin : std::uint8_t {
+  kCandidate,  ///< The peer's candidate set.
+  kUnlisted,   ///< A home of the peer, at which one end lists no binding.
+  kLearned,    ///< A hint, or the source of a packet.
+};
+
+/// The state of a path that is needed only while it carries media or probes.
+struct PathTraffic {
+  TimePoint send_time = kDistantPast;  ///< Of the last media or probe.
+  TimePoint request_time = kDistantPast;
+  TimePoint media_time = kDistantPast;
+  TimePoint voice_time = kDistantPast;
+
+  // Of a relayed path.
+  std::optional<RelayFlow> flow;
+  RelayFlow::Packet next_packet;  ///< As `PathSet::prepare_flow` has described it.
+
+  // Of a direct path.
+  struct Meter {
+    TransitBaseline baseline;
+    LinkEstimator estimator;
+    std::int64_t clock_offset = 0;  ///< Of the peer's timestamps, in ticks.
+  };
+  std::unique_ptr<Meter> meter;
+  TimePoint unanswered_request_time = kNever;  ///< The oldest that no feedback has followed.
+};
+
+struct Path {
+  PathId id{};
+  LinkId link{};
+  std::optional<LinkId> remote_link;
+  PathKind kind{};
+  PathOrigin origin{};
+  PathState state = PathState::kUnvalidated;
+  PairPriority priority = PairPriority::kNormal;
+  bool is_public = true;  ///< The far end is no host address, or the pool observes it too.
+  /// A challenge is due whatever the backoff, because the peer has just opened its NAT.
+  bool is_triggered = false;
+  /// The challenges since the last response. Saturates.
+  std::uint8_t challenge_count = 0;
+  std::variant<ServerId, SocketAddress> far_end;
+  /// The packets with media whose fate is known, and the lost ones among them.
+  std::uint32_t packet_count = 0;
+  std::uint32_t lost_packet_count = 0;
+
+  TimePoint suspect_time = kNever;
+  TimePoint answer_time = kDistantPast;
+  TimePoint check_time = kDistantPast;  ///< Of the last challenge or probe.
+  std::unique_ptr<PathTraffic> traffic;
+
+  // Of a direct path.
+  TimePoint lease_time = kDistantPast;  ///< The send time of the newest answered challenge.
+  UnansweredMedia unanswered;
+  Duration base_rtt{};  ///< The least since the lease began. Zero until measured.
+  Duration latest_rtt{};
+
+  [[nodiscard]] bool is_relayed() const { return kind == PathKind::kRelayed; }
+  [[nodiscard]] ServerId get_relay() const { return std::get<ServerId>(far_end); }
+  [[nodiscard]] const SocketAddress& get_address() const {
+    return std::get<SocketAddress>(far_end);
+  }
+  [[nodiscard]] bool is_in_doubt() const {
+    return state == PathState::kSuspect || state == PathState::kFailed;
+  }
+  [[nodiscard]] bool has_lease(TimePoint now) const {
+    return is_relayed() || now < lease_time + kLeaseDuration;
+  }
+  /// Returns the peer's link behind a direct path, if it is known.
+  [[nodiscard]] std::optional<MediaLedger::Destination> find_destination() const {
+    if (!remote_link) return std::nullopt;
+    return MediaLedger::Destination{*remote_link, is_public};
+  }
+};
+
+}  // namespace roamlink::v2

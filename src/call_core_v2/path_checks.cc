@@ -1,0 +1,228 @@
+#include "call_core_v2/path_checks.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+namespace roamlink::v2 {
+namespace {
+
+// Leaves time for three challenges before the lease ends.
+constexpr Duration kRenewalInterval = 4350ms;
+// Talkspurts come in turns, so direct paths are kept for this long after one.
+constexpr Duration kMediaMemory = 5s;
+// What a receiver subtracts from a deadline for the error of its clock.
+constexpr Duration kDeadlineMargin = 16ms;
+// No packet for this long means that a talkspurt has ended. Packing waits for 60 ms at most.
+constexpr Duration kPauseDuration = 70ms;
+// By then a listener has reported the last media to its relay, if that arrived.
+constexpr Duration kFinalReportDelay = 400ms;
+// A relayed path that does not answer is probed after a quarter of its outage, within these bounds.
+constexpr Duration kMinProbeInterval = 100ms;
+constexpr Duration kMaxProbeInterval = 4s;
+// A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
+constexpr Duration kMinMappingLifetime = 20s;
+// A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
+constexpr std::uint8_t kRoundSize = kMaxUnansweredCount;
+constexpr std::array<Duration, 6> kRetryDelays{700ms, 2s,  5s,
+                                               20s,   60s, PathChecks::kExplorationInterval};
+// Bounds those delays while the connection has no other way to its peer.
+constexpr Duration kMaxNeededRetryDelay = 5s;
+
+/// Returns a key by which the direct pairs of one link are tried. The least is the best.
+auto rank_pair(const Path& path, TimePoint now) {
+  const bool is_working = path.has_lease(now) && !path.is_in_doubt();
+  return std::tuple(path.priority != PairPriority::kHigh && !(is_working && path.kind == PathKind::kLocal),
+                    !is_working, path.answer_time == kDistantPast,
+                    path.priority == PairPriority::kLow, path.id);
+}
+
+}  // namespace
+
+PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
+  Situation situation{.now = now,
+                      .needs_direct_path = true,
+                      .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
+                      .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
+  for (const Path& path : table_.get_paths()) {
+    const PathState state = metrics_.get_state(path, now);
+    situation.has_usable_path |= state == PathState::kUsable;
+    if (!situation.needs_direct_path || !path.is_relayed()) continue;
+    const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
+                          metrics_.is_link_up(path.link);
+    situation.needs_direct_path =
+        !may_work || (demand_.min_deadline != Duration{} &&
+                      metrics_.get_base_delay(path) + kDeadlineMargin > demand_.min_deadline);
+  }
+  const auto is_in_pool = [](const LinkCandidates& link) {
+    return !link.is_silent && !link.bindings.empty();
+  };
+  situation.needs_direct_path |= std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
+  return situation;
+}
+
+void PathChecks::plan_checks(TimePoint now) {
+  due_checks_.clear();
+  timeout_ = kNever;
+  const Situation situation = assess_situation(now);
+  for (const Path& path : table_.get_paths()) {
+    const TimePoint time =
+        path.is_relayed() ? get_probe_time(path, situation) : get_challenge_time(path, situation);
+    if (time > now) {
+      timeout_ = std::min(timeout_, time);
+    } else if (path.is_relayed()) {
+      const bool can_wait = path.state == PathState::kFailed && situation.has_usable_path;
+      due_checks_.push_back({path.id, can_wait ? Priority::kUpkeep : Priority::kRecovery, true});
+    } else {
+      const bool is_urgent = situation.had_media || path.is_triggered || path.has_lease(now);
+      add_challenge(path, is_urgent ? Priority::kRecovery : Priority::kUpkeep, now);
+    }
+  }
+  if (demand_.activity != Activity::kIdle) plan_exploration(now);
+  if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
+}
+
+void PathChecks::record_check(PathId path, bool is_probe, TimePoint now) {
+  std::erase_if(due_checks_, [&](const DueCheck& check) {
+    if (check.path != path || check.is_probe != is_probe) return false;
+    if (check.priority == Priority::kExploration && !check.requests_challenge)
+      exploration_time_ = now + kExplorationInterval;
+    return true;
+  });
+}
+
+TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situation) const {
+  const PathTraffic* traffic = path.traffic.get();
+  const TimePoint request_time =
+      std::max(path.check_time, traffic != nullptr ? traffic->request_time : kDistantPast);
+  if (path.is_in_doubt()) {
+    // The link's own proofs find out when it returns.
+    if (!demand_.has_media() || (situation.has_usable_path && !metrics_.is_link_up(path.link)))
+      return kNever;
+    const Duration outage = std::max(request_time - path.suspect_time, Duration{});
+    return request_time + std::clamp(outage / 4, kMinProbeInterval, kMaxProbeInterval);
+  }
+  // Only a relay's reports measure an uplink, also while its media is direct.
+  const Path* primary = situation.primary;
+  if (demand_.activity == Activity::kTalking && primary != nullptr &&
+      primary->kind == PathKind::kDirect && primary->link == path.link &&
+      metrics_.find_relayed_path(path.link, situation.now) == &path) {
+    return request_time + kMaxRequestInterval;
+  }
+  // The report says that the last media was answered, so that the next needs no handover.
+  if (traffic != nullptr && path.id == demand_.primary &&
+      request_time < traffic->media_time + kFinalReportDelay) {
+    return traffic->media_time + kFinalReportDelay;
+  }
+  return kNever;
+}
+
+TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
+  if (path.is_triggered) return situation.now;
+  if (demand_.activity == Activity::kIdle) return kNever;
+  if (path.challenge_count == 0 && path.has_lease(situation.now))
+    return get_renewal_time(path, situation);
+  const bool is_in_round = path.challenge_count > 0 && path.challenge_count < kRoundSize;
+  const bool is_in_use = path.has_lease(situation.now) && !path.unanswered.is_empty();
+  if (!(is_in_round && is_in_use) && !is_needed(path, situation)) return kNever;
+  return get_retry_time(path, situation);
+}
+
+TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situation) const {
+  if (path.is_in_doubt()) return path.check_time + kMinProbeInterval;
+  TimePoint time = kNever;
+  // Media whose feedback nobody has requested would suspend the lease in a pause.
+  const TimePoint media_time = path.unanswered.get_last_time();
+  if (!path.unanswered.is_empty() && path.traffic &&
+      std::max(path.traffic->request_time, path.check_time) < media_time) {
+    time = media_time + kPauseDuration + (path.traffic->meter ? Duration{} : path.latest_rtt);
+  }
+  const bool is_in_use = path.traffic && situation.now - path.traffic->media_time < kMediaMemory;
+  if (!is_in_use && !is_needed(path, situation)) return time;
+  // Media that other paths have left unanswered suspends this one too. While a relay answers,
+  // its next report ends that.
+  const Path* primary = situation.primary;
+  const bool is_served = primary != nullptr && primary->state == PathState::kUsable;
+  if (demand_.has_media() && !is_served && !metrics_.may_send_media(path, situation.now))
+    time = std::min(time, path.check_time + kMinProbeInterval);
+  return std::min(time, path.lease_time + kRenewalInterval);
+}
+
+TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situation) const {
+  if (path.challenge_count == 0) return situation.now;
+  if (path.challenge_count < kRoundSize)
+    return path.check_time + metrics_.get_challenge_timeout(path) * (1 << (path.challenge_count - 1));
+  const std::size_t retry_count = path.challenge_count - kRoundSize;
+  const Duration delay = kRetryDelays.at(std::min(retry_count, kRetryDelays.size() - 1));
+  const bool is_vital = situation.needs_direct_path && path.answer_time != kDistantPast;
+  return path.check_time + (is_vital ? std::min(delay, kMaxNeededRetryDelay) : delay);
+}
+
+bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
+  if (situation.needs_direct_path) return !has_better_pair(path, situation);
+  const LinkCandidates* remote = table_.find_remote_link(path);
+  if (path.priority != PairPriority::kHigh && path.kind != PathKind::kLocal) {
+    if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
+      return false;
+    // A congested link carries its voice through a relay, which has the smaller headers.
+    const bool is_congested =
+        metrics_.is_link_congested(path.link) || metrics_.is_peer_congested(situation.now);
+    if (is_congested && demand_.activity != Activity::kTransferring) return false;
+  } else if (path.priority != PairPriority::kHigh && !situation.had_media) {
+    return false;
+  }
+  return !has_better_pair(path, situation);
+}
+
+bool PathChecks::has_better_pair(const Path& path, const Situation& situation) const {
+  // Files use all pairs of links, and without relays any of them may be the only one that works.
+  const bool is_per_link_pair =
+      situation.needs_direct_path || demand_.activity == Activity::kTransferring;
+  const auto rank = rank_pair(path, situation.now);
+  return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
+    if (other.is_relayed() || other.link != path.link || other.is_in_doubt() ||
+        (is_per_link_pair && other.remote_link != path.remote_link)) {
+      return false;
+    }
+    if (other.has_lease(situation.now)) return rank_pair(other, situation.now) < rank;
+    // A pair that is still being checked holds back only those that are unlikely to work.
+    const LinkCandidates* remote = table_.find_remote_link(other);
+    return !situation.needs_direct_path && !path.has_lease(situation.now) &&
+           other.challenge_count < kRoundSize && !(remote && remote->is_silent) &&
+           (path.priority == PairPriority::kLow || other.challenge_count <= 1) &&
+           rank_pair(other, situation.now) < rank;
+  });
+}
+
+void PathChecks::add_challenge(const Path& path, Priority priority, TimePoint now) {
+  due_checks_.push_back({path.id, priority});
+  const bool may_be_open = path.challenge_count == 0 && now - path.answer_time < kMinMappingLifetime;
+  if (path.is_triggered || may_be_open || !path.is_public || path.kind == PathKind::kLocal) return;
+  // The peer's challenge opens its NAT or firewall for the next one from here.
+  const Path* relayed = metrics_.find_relayed_path(path.link, now);
+  const auto is_same_request = [relayed](const DueCheck& check) {
+    return check.path == relayed->id && check.requests_challenge;
+  };
+  if (relayed != nullptr && std::ranges::none_of(due_checks_, is_same_request))
+    due_checks_.push_back({.path = relayed->id, .priority = priority, .requests_challenge = true});
+}
+
+void PathChecks::plan_exploration(TimePoint now) {
+  if (now < exploration_time_) {
+    timeout_ = std::min(timeout_, exploration_time_);
+    return;
+  }
+  const Path* oldest = nullptr;
+  for (const Path& path : table_.get_paths()) {
+    if (path.is_relayed() || path.has_lease(now) || !metrics_.is_link_up(path.link)) continue;
+    if (oldest == nullptr || path.check_time < oldest->check_time) oldest = &path;
+  }
+  if (oldest == nullptr) {
+    exploration_time_ = now + kExplorationInterval;
+    timeout_ = std::min(timeout_, exploration_time_);
+  } else if (std::ranges::count(due_checks_, oldest->id, &DueCheck::path) == 0) {
+    add_challenge(*oldest, Priority::kExploration, now);
+  }
+}
+
+}  // namespace roamlink::v2

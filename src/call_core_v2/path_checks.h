@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "call_core_v2/path_metrics.h"
+
+namespace roamlink::v2 {
+
+/// A probe or a challenge that `path` needs.
+struct DueCheck {
+  PathId path{};
+  Priority priority{};
+  bool is_probe = false;  ///< An empty flow packet. Otherwise, a full packet with a challenge.
+  /// The packet sets `RealtimePayload::requests_challenge`, for hole punching.
+  bool requests_challenge = false;
+};
+
+/// What a connection needs from its paths.
+struct PathDemand {
+  Activity activity = Activity::kIdle;
+  Duration min_deadline{};                ///< Zero without a call.
+  TimePoint media_time = kDistantPast;    ///< When `activity` last had media.
+  std::optional<PathId> primary;
+
+  [[nodiscard]] bool has_media() const { return activity >= Activity::kTransferring; }
+};
+
+/// Decides which paths of one connection get a probe or a challenge, and when.
+class PathChecks {
+ public:
+  /// The first exploration is due at `exploration_time`.
+  PathChecks(const PathTable& table, const PathMetrics& metrics, const PathDemand& demand,
+             TimePoint exploration_time)
+      : table_(table), metrics_(metrics), demand_(demand), exploration_time_(exploration_time) {}
+
+  /// The longest interval between two checks of one connection.
+  static constexpr Duration kExplorationInterval = 120s;
+
+  void plan_checks(TimePoint now);
+  /// Records that the check of `path` was sent.
+  void record_check(PathId path, bool is_probe, TimePoint now);
+
+  [[nodiscard]] std::span<const DueCheck> get_due_checks() const { return due_checks_; }
+  [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
+
+ private:
+  /// The inputs of one `plan_checks` that hold for all paths.
+  struct Situation {
+    TimePoint now;
+    bool needs_direct_path = false;  ///< No relay answers, or none meets the deadline.
+    bool has_usable_path = false;
+    bool had_media = false;  ///< Recently enough that more is likely.
+    const Path* primary = nullptr;
+  };
+
+  [[nodiscard]] Situation assess_situation(TimePoint now) const;
+  /// These return `kNever` if the path needs no check.
+  [[nodiscard]] TimePoint get_probe_time(const Path& path, const Situation& situation) const;
+  [[nodiscard]] TimePoint get_challenge_time(const Path& path, const Situation& situation) const;
+  /// Returns the time for a path that has a lease, or media that is unanswered.
+  [[nodiscard]] TimePoint get_renewal_time(const Path& path, const Situation& situation) const;
+  [[nodiscard]] TimePoint get_retry_time(const Path& path, const Situation& situation) const;
+  /// Returns whether the connection keeps or seeks a lease for the direct `path`.
+  [[nodiscard]] bool is_needed(const Path& path, const Situation& situation) const;
+  /// Returns whether a better pair makes the check of `path` needless for now.
+  [[nodiscard]] bool has_better_pair(const Path& path, const Situation& situation) const;
+  void add_challenge(const Path& path, Priority priority, TimePoint now);
+  void plan_exploration(TimePoint now);
+
+  const PathTable& table_;
+  const PathMetrics& metrics_;
+  const PathDemand& demand_;
+  std::vector<DueCheck> due_checks_;
+  TimePoint timeout_ = kNever;
+  TimePoint exploration_time_;
+};
+
+}  // namespace roamlink::v2

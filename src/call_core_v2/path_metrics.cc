@@ -1,0 +1,267 @@
+#include "call_core_v2/path_metrics.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "call_core/ip_overhead.h"
+#include "call_core/local_links.h"
+
+namespace roamlink::v2 {
+namespace {
+
+// The assumed one-way delay to the pool of a link that has not measured it.
+constexpr Duration kDefaultPoolDelay = 28ms;
+// Above UDP: a short flow packet, and a full packet with one frame.
+constexpr std::size_t kRelayedHeaderSize = 28;
+constexpr std::size_t kDirectHeaderSize = 30;
+// The time that the far end may take to answer.
+constexpr Duration kAnswerMargin = 4ms;
+// A response may also wait for the peer's egress.
+constexpr Duration kResponseMargin = 20ms;
+// A direct path is offered only if feedback can arrive in time for this much of its media.
+constexpr Duration kMinMediaDuration = 40ms;
+
+// How long each part of the peer's status is valid. A listener repeats it at least once a second.
+constexpr Duration kPeerQueueLifetime = 400ms;
+constexpr Duration kPeerLevelLifetime = 1500ms;
+constexpr Duration kPeerFlagLifetime = 20s;
+
+// Terms of the cost, beyond those of the local link.
+constexpr Duration kIpv6Penalty = 1ms;
+constexpr Duration kSwitchPenalty = 10ms;
+constexpr Duration kMeteredPenalty = 30ms;
+constexpr Duration kDoubtPenalty = 50ms;  // Per sign that the far end does not answer.
+constexpr Duration kLastResortPenalty = 200ms;
+
+Duration get_pool_delay(const LinkCandidates* link) {
+  return link == nullptr || link->pool_delay == Duration{} ? kDefaultPoolDelay : link->pool_delay;
+}
+
+LinkLimit get_path_limit(const Path& path, TimePoint now) {
+  if (path.traffic && path.traffic->meter) return path.traffic->meter->estimator.get_limit(now);
+  return {};
+}
+
+void apply_limit(const LinkLimit& limit, PathSnapshot& snapshot) {
+  snapshot.level = std::min(snapshot.level, limit.level);
+  snapshot.loss_ratio = std::max(snapshot.loss_ratio, limit.loss_ratio);
+  snapshot.queue_delay = std::max(snapshot.queue_delay, limit.queue_delay);
+  snapshot.jitter = std::max(snapshot.jitter, limit.jitter);
+  snapshot.is_congested |= limit.is_congested;
+}
+
+}  // namespace
+
+void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
+  const Duration base_delay = peer_status_.base_delay;
+  peer_status_ = status;
+  if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
+  peer_status_time_ = now;
+}
+
+DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
+  const Duration age = now - peer_status_time_;
+  if (age > kPeerFlagLifetime) return {.level = 1};
+  DownlinkStatus status = peer_status_;
+  if (age > kPeerQueueLifetime) status.queue_delay = {};
+  if (age > kPeerLevelLifetime) status.level = status.is_congested ? 0 : 1;
+  return status;
+}
+
+bool PathMetrics::is_peer_congested(TimePoint now) const {
+  return get_peer_status(now).is_congested;
+}
+
+bool PathMetrics::is_link_up(LinkId link) const {
+  const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  return snapshot != nullptr && snapshot->state == LinkState::kUp;
+}
+
+bool PathMetrics::is_link_congested(LinkId link) const {
+  const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  return snapshot != nullptr && (snapshot->uplink.is_congested || snapshot->downlink.is_congested);
+}
+
+PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
+  if (path.is_in_doubt()) return path.state;
+  // A link is down if no relay answers on it, which says nothing about a path with a lease.
+  const LinkSnapshot* link = links_.find_snapshot(path.link);
+  const LinkState link_state = link == nullptr ? LinkState::kUp : link->state;
+  const bool is_affected = path.is_relayed() ? link_state != LinkState::kUp
+                                             : link_state == LinkState::kSuspect &&
+                                                   path.kind == PathKind::kDirect &&
+                                                   path.has_lease(now);
+  return is_affected ? PathState::kSuspect : path.state;
+}
+
+TimePoint PathMetrics::get_media_end_time(const Path& path) const {
+  const std::optional<MediaLedger::Destination> destination = path.find_destination();
+  return std::min({path.lease_time + kLeaseDuration, path.unanswered.get_end_time(path.base_rtt),
+                   destination ? ledger_.get_end_time(*destination, path.base_rtt) : kNever});
+}
+
+bool PathMetrics::may_send_media(const Path& path, TimePoint now) const {
+  return path.is_relayed() || now < get_media_end_time(path) || context_.defects.skips_leases;
+}
+
+const LinkCandidates* PathMetrics::find_listener_link(ServerId relay) const {
+  const auto get_rank = [relay](const LinkCandidates& link) {
+    return std::tuple(std::ranges::count(link.bindings, relay, &RelayBinding::server) == 0,
+                      link.is_silent, link.is_dependent, get_pool_delay(&link));
+  };
+  const auto& links = table_.get_peer_candidates().links;
+  return links.empty() ? nullptr : &*std::ranges::min_element(links, {}, get_rank);
+}
+
+Duration PathMetrics::get_listener_delay(ServerId relay) const {
+  const LinkCandidates* link = find_listener_link(relay);
+  if (link == nullptr) return kDefaultPoolDelay;
+  const auto* binding = std::ranges::find(link->bindings, relay, &RelayBinding::server);
+  return get_pool_delay(link) +
+         (binding == link->bindings.end() ? Duration{} : Duration(binding->extra_delay));
+}
+
+std::optional<SocketAddress> PathMetrics::find_address(const Path& path) const {
+  if (path.is_relayed()) return context_.directory.find_relay_address(path.link, path.get_relay());
+  return path.get_address();
+}
+
+const Path* PathMetrics::find_relayed_path(LinkId link, TimePoint now) const {
+  const Path* best = nullptr;
+  std::tuple<bool, Duration, bool> best_rank;
+  for (const Path& path : table_.get_paths()) {
+    if (!path.is_relayed() || path.link != link) continue;
+    // An open flow stays in use unless another relay is clearly nearer.
+    const Duration cost = get_base_delay(path) + get_penalty(path, now) +
+                          (path.traffic ? Duration{} : kSwitchPenalty);
+    const std::tuple rank(path.is_in_doubt(), cost, path.state != PathState::kUsable);
+    if (best != nullptr && rank >= best_rank) continue;
+    best = &path;
+    best_rank = rank;
+  }
+  return best;
+}
+
+PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint now) const {
+  const PathSnapshot snapshot = make_snapshot(path, now);
+  const LocalLink& local = *context_.links.find_link(path.link);
+  const LinkCandidates* remote =
+      path.is_relayed() ? find_listener_link(path.get_relay()) : table_.find_remote_link(path);
+  const SocketAddress address = find_address(path).value_or(SocketAddress{});
+  const bool is_host = !path.is_public || !path.remote_link ||
+                       (remote != nullptr && std::ranges::count(remote->host_addresses, address) > 0);
+  const CandidateKind direct_kind = is_host ? CandidateKind::kHost : CandidateKind::kReflexive;
+  const bool is_standby = path.is_relayed() ? find_relayed_path(path.link, now) == &path &&
+                                                  snapshot.state < PathState::kSuspect
+                                            : snapshot.state == PathState::kUsable;
+  const PathRole other_role = is_standby ? PathRole::kStandby : PathRole::kOther;
+  return {.link = path.link,
+          .link_name = local.config.name,
+          .remote_link = remote != nullptr ? remote->id : path.remote_link.value_or(LinkId{}),
+          .remote = {path.is_relayed() ? CandidateKind::kRelay : direct_kind, address,
+                     remote != nullptr ? remote->kind : local.config.kind},
+          .role = is_active ? PathRole::kActive : other_role,
+          .has_lease = may_send_media(path, now),
+          .rtt = 2 * snapshot.base_delay + snapshot.queue_delay,
+          .loss_ratio = snapshot.loss_ratio,
+          .packet_count = path.packet_count,
+          .lost_packet_count = path.lost_packet_count};
+}
+
+Duration PathMetrics::get_base_delay(const Path& path) const {
+  if (path.is_relayed()) {
+    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+           get_listener_delay(path.get_relay());
+  }
+  if (path.base_rtt != Duration{}) return path.base_rtt / 2;
+  return get_pool_delay(&context_.links.find_link(path.link)->candidates) +
+         get_pool_delay(table_.find_remote_link(path));
+}
+
+Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
+  if (path.is_relayed()) {
+    const int doubt_count = std::min<int>(path.challenge_count, kMaxUnansweredCount) / 2 +
+                            (path.origin == PathOrigin::kUnlisted ? 1 : 0) +
+                            (links_.has_relay_failed(path.get_relay(), now) ? 1 : 0);
+    return doubt_count * kDoubtPenalty;
+  }
+  Duration penalty =
+      path.get_address().get_family() == AddressFamily::kIpv6 ? kIpv6Penalty : Duration{};
+  if (const LinkCandidates* remote = table_.find_remote_link(path)) {
+    if (remote->is_metered) penalty += kMeteredPenalty;
+    if (remote->is_dependent) penalty += kLastResortPenalty;
+  }
+  return penalty;
+}
+
+PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
+  const LocalLink& local = *context_.links.find_link(path.link);
+  const LinkSnapshot* found_link = links_.find_snapshot(path.link);
+  const LinkSnapshot link = found_link != nullptr ? *found_link : LinkSnapshot{};
+  const LinkCandidates* remote = table_.find_remote_link(path);
+  const DownlinkStatus peer = get_peer_status(now);
+  PathSnapshot snapshot{.id = path.id,
+                        .kind = path.kind,
+                        .state = get_state(path, now),
+                        .link = path.link,
+                        .far_end = path.far_end,
+                        .remote_link = path.remote_link,
+                        .has_remote_standby = peer.has_copy_standby,
+                        .is_metered = local.config.is_metered || (remote && remote->is_metered),
+                        .level = 1,
+                        .base_delay = get_base_delay(path),
+                        .suspect_time = path.suspect_time,
+                        .answer_time = path.answer_time};
+  if (snapshot.state == PathState::kSuspect && path.suspect_time == kNever)
+    snapshot.suspect_time = now;
+
+  // A path that carries no media must leave time for its first feedback.
+  const Duration lead = path.unanswered.is_empty() && path.base_rtt <= kMaxVoiceRtt
+                            ? path.base_rtt + kMinMediaDuration
+                            : Duration{};
+  snapshot.may_send_media = may_send_media(path, now + lead);
+
+  if (path.kind != PathKind::kLocal) {
+    apply_limit(link.uplink, snapshot);
+    snapshot.is_congested |= peer.is_congested;
+  }
+  if (path.is_relayed()) {
+    snapshot.level = std::min(snapshot.level, peer.level);
+    snapshot.queue_delay += peer.queue_delay;
+  } else {
+    apply_limit(get_path_limit(path, now), snapshot);
+  }
+
+  const std::optional<SocketAddress> address = find_address(path);
+  const bool is_ipv6 = address && address->get_family() == AddressFamily::kIpv6;
+  snapshot.header_size = (is_ipv6 ? kIpv6UdpHeaderSize : kIpv4UdpHeaderSize) +
+                         (path.is_relayed() ? kRelayedHeaderSize : kDirectHeaderSize);
+  // The link's cost has its own queue and jitter.
+  const Duration own_queue =
+      path.kind == PathKind::kLocal ? Duration{} : link.uplink.queue_delay;
+  snapshot.cost = snapshot.base_delay + (link.cost - link.base_delay) +
+                  (snapshot.queue_delay - own_queue) + get_penalty(path, now);
+  return snapshot;
+}
+
+Duration PathMetrics::get_request_timeout(const Path& path, TimePoint now) const {
+  Duration link_delay{};
+  if (const LinkSnapshot* link = links_.find_snapshot(path.link)) {
+    link_delay = link->uplink.queue_delay + link->uplink.threshold + link->downlink.queue_delay +
+                 link->downlink.threshold;
+  }
+  if (path.is_relayed())
+    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) + link_delay + kAnswerMargin;
+  // Only the latest RTT shows a queue on the way back from the peer.
+  const LinkLimit limit = get_path_limit(path, now);
+  const Duration extra_delay = std::max(limit.queue_delay, path.latest_rtt - path.base_rtt);
+  return path.base_rtt + std::max(link_delay, extra_delay + 2 * limit.threshold) + kAnswerMargin;
+}
+
+Duration PathMetrics::get_challenge_timeout(const Path& path) const {
+  const bool is_measured = path.base_rtt != Duration{};
+  const Duration rtt = is_measured ? path.latest_rtt : 2 * get_base_delay(path);
+  return rtt + rtt / 4 + kResponseMargin;
+}
+
+}  // namespace roamlink::v2

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "call_core_v2/link_table.h"
+#include "call_core_v2/path_table.h"
+
+namespace roamlink::v2 {
+
+/// Combines the estimates of the local links, the peer's downlink and the direct paths into the
+/// state, the delays and the timeouts of each path of one connection.
+class PathMetrics {
+ public:
+  PathMetrics(const CoreContext& context, LinkTable& links, const PathTable& table,
+              const MediaLedger& ledger)
+      : context_(context), links_(links), table_(table), ledger_(ledger) {}
+
+  /// `status.base_delay` is zero if unknown.
+  void set_peer_status(const DownlinkStatus& status, TimePoint now);
+
+  [[nodiscard]] PathSnapshot make_snapshot(const Path& path, TimePoint now) const;
+  [[nodiscard]] PathStatus make_status(const Path& path, bool is_active, TimePoint now) const;
+  /// Returns `path.state`, or `kSuspect` if only its link is known to fail.
+  [[nodiscard]] PathState get_state(const Path& path, TimePoint now) const;
+  /// Returns when media on the direct `path` must stop if nothing more is answered (P1).
+  [[nodiscard]] TimePoint get_media_end_time(const Path& path) const;
+  [[nodiscard]] bool may_send_media(const Path& path, TimePoint now) const;
+  /// Returns the one-way delay to the peer without queues.
+  [[nodiscard]] Duration get_base_delay(const Path& path) const;
+  /// Returns after how long a flow report, or feedback on a direct path, is overdue.
+  [[nodiscard]] Duration get_request_timeout(const Path& path, TimePoint now) const;
+  /// Returns after how long the response to a challenge is overdue.
+  [[nodiscard]] Duration get_challenge_timeout(const Path& path) const;
+  /// Returns the relayed path of `link` that is most likely to work, or null.
+  [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
+  [[nodiscard]] bool is_link_up(LinkId link) const;
+  /// Returns whether `link` is congested in either direction.
+  [[nodiscard]] bool is_link_congested(LinkId link) const;
+  [[nodiscard]] bool is_peer_congested(TimePoint now) const;
+
+ private:
+  [[nodiscard]] DownlinkStatus get_peer_status(TimePoint now) const;
+  /// Returns the link to which `relay` most likely delivers, or null.
+  [[nodiscard]] const LinkCandidates* find_listener_link(ServerId relay) const;
+  [[nodiscard]] std::optional<SocketAddress> find_address(const Path& path) const;
+  /// Returns the one-way delay from `relay` to the peer.
+  [[nodiscard]] Duration get_listener_delay(ServerId relay) const;
+  [[nodiscard]] Duration get_penalty(const Path& path, TimePoint now) const;
+
+  const CoreContext& context_;
+  LinkTable& links_;
+  const PathTable& table_;
+  const MediaLedger& ledger_;
+  DownlinkStatus peer_status_;
+  TimePoint peer_status_time_ = kDistantPast;
+};
+
+}  // namespace roamlink::v2

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time_util.h"
+#include "wire/hop_messages.h"
+
+namespace roamlink::v2 {
+
+/// How long media to one destination may go unanswered (P1).
+inline constexpr Duration kUnansweredMediaLimit = 300ms;
+/// Twice the longest one-way delay with which a frame meets the default deadline.
+inline constexpr Duration kMaxVoiceRtt = 220ms;
+
+/// The media to one destination that no answer has followed.
+class UnansweredMedia {
+ public:
+  [[nodiscard]] bool is_empty() const { return first_time_ == kNever; }
+  /// Returns a lower bound of the oldest send time, or `kNever`.
+  [[nodiscard]] TimePoint get_first_time() const { return first_time_; }
+  [[nodiscard]] TimePoint get_last_time() const { return last_time_; }
+  /// Returns when media must stop on a path whose least RTT is `base_rtt`, or `kNever`.
+  [[nodiscard]] TimePoint get_end_time(Duration base_rtt) const;
+
+  /// `allows_long_timeout` is set for files, and for calls with more than the default deadline.
+  void record_media(bool allows_long_timeout, TimePoint now);
+  /// Records the answer to a packet of `send_time`. Later media counts as sent at that time.
+  void record_answer(TimePoint send_time);
+
+ private:
+  TimePoint first_time_ = kNever;
+  TimePoint last_time_ = kDistantPast;
+  TimePoint strict_time_ = kDistantPast;  ///< Of the last media without the long timeout.
+};
+
+/// The unanswered media to each link of the peer, over all paths. Without it, every path would give
+/// the new owner of an address its own 300 ms.
+///
+/// An answer at a host address does not vouch for the link's public address, so the media to public
+/// addresses, which includes all relayed media, is also recorded apart.
+class MediaLedger {
+ public:
+  struct Destination {
+    LinkId link{};
+    bool is_public = false;
+  };
+
+  /// `relay` is absent for a direct path.
+  void record_media(Destination destination, std::optional<ServerId> relay,
+                    bool allows_long_timeout, TimePoint now);
+  void record_answer(Destination destination, TimePoint send_time);
+  /// Applies what `relay` knew of the links when the packet of `send_time` arrived. It knew the
+  /// media of other paths only up to `handover_time`, so it cannot vouch for a link with later media.
+  void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
+                     TimePoint handover_time);
+
+  /// Returns when direct media to `destination` must stop, or `kNever`.
+  [[nodiscard]] TimePoint get_end_time(Destination destination, Duration base_rtt) const;
+  /// Returns what `relay` must be told, if other paths have had unanswered media after
+  /// `handover_time`.
+  [[nodiscard]] std::optional<Handover> make_handover(ServerId relay, TimePoint handover_time,
+                                                      TimePoint now) const;
+
+ private:
+  struct Record {
+    LinkId link{};
+    std::optional<ServerId> last_relay;
+    TimePoint other_time = kDistantPast;  ///< Of the last media that did not cross `last_relay`.
+    UnansweredMedia all_media;
+    UnansweredMedia public_media;
+
+    [[nodiscard]] TimePoint get_first_time() const;
+    /// Returns whether unanswered media after `time` has not crossed `relay`.
+    [[nodiscard]] bool has_other_media(ServerId relay, TimePoint time) const;
+  };
+
+  void remove_empty_records();
+
+  std::vector<Record> records_;  ///< Only of links with unanswered media.
+};
+
+}  // namespace roamlink::v2
