@@ -12,7 +12,8 @@ constexpr Duration kMaxPacketAge = 2500ms;
 
 void PacketLog::record_packet(std::uint64_t number, PathId path, TimePoint now) {
   if (entries_.size() == entries_.capacity()) {
-    std::erase_if(entries_, [now](const Entry& old) { return now - old.send_time > kMaxPacketAge; });
+    std::erase_if(entries_,
+                  [now](const Entry& old) { return now - old.send_time > kMaxPacketAge; });
   }
   const auto entry = std::ranges::lower_bound(entries_, number, {}, &Entry::number);
   if (entry != entries_.end() && entry->number == number) {
@@ -34,7 +35,8 @@ std::span<PacketLog::Entry> PacketLog::apply_feedback(const Feedback& feedback) 
     return std::ranges::find(feedback.arrivals, get_offset(entry), &ArrivalReport::number_offset);
   };
   std::erase_if(entries_, [&](const Entry& entry) {
-    return get_offset(entry) > kFeedbackWindowSize && find_arrival(entry) == feedback.arrivals.end();
+    return get_offset(entry) > kFeedbackWindowSize &&
+           find_arrival(entry) == feedback.arrivals.end();
   });
   for (Entry& entry : entries_) {
     const std::int64_t offset = get_offset(entry);

@@ -32,9 +32,9 @@ constexpr Duration kMaxNeededRetryDelay = 5s;
 /// Returns a key by which the direct pairs of one link are tried. The least is the best.
 auto rank_pair(const Path& path, TimePoint now) {
   const bool is_working = path.has_lease(now) && !path.is_in_doubt();
-  return std::tuple(path.priority != PairPriority::kHigh && !(is_working && path.kind == PathKind::kLocal),
-                    !is_working, path.answer_time == kDistantPast,
-                    path.priority == PairPriority::kLow, path.id);
+  return std::tuple(
+      path.priority != PairPriority::kHigh && !(is_working && path.kind == PathKind::kLocal),
+      !is_working, path.answer_time == kDistantPast, path.priority == PairPriority::kLow, path.id);
 }
 
 }  // namespace
@@ -57,7 +57,8 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   const auto is_in_pool = [](const LinkCandidates& link) {
     return !link.is_silent && !link.bindings.empty();
   };
-  situation.needs_direct_path |= std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
+  situation.needs_direct_path |=
+      std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
   return situation;
 }
 
@@ -151,7 +152,8 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
 TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situation) const {
   if (path.challenge_count == 0) return situation.now;
   if (path.challenge_count < kRoundSize)
-    return path.check_time + metrics_.get_challenge_timeout(path) * (1 << (path.challenge_count - 1));
+    return path.check_time +
+           metrics_.get_challenge_timeout(path) * (1 << (path.challenge_count - 1));
   const std::size_t retry_count = path.challenge_count - kRoundSize;
   const Duration delay = kRetryDelays.at(std::min(retry_count, kRetryDelays.size() - 1));
   const bool is_vital = situation.needs_direct_path && path.answer_time != kDistantPast;
@@ -196,7 +198,8 @@ bool PathChecks::has_better_pair(const Path& path, const Situation& situation) c
 
 void PathChecks::add_challenge(const Path& path, Priority priority, TimePoint now) {
   due_checks_.push_back({path.id, priority});
-  const bool may_be_open = path.challenge_count == 0 && now - path.answer_time < kMinMappingLifetime;
+  const bool may_be_open =
+      path.challenge_count == 0 && now - path.answer_time < kMinMappingLifetime;
   if (path.is_triggered || may_be_open || !path.is_public || path.kind == PathKind::kLocal) return;
   // The peer's challenge opens its NAT or firewall for the next one from here.
   const Path* relayed = metrics_.find_relayed_path(path.link, now);

@@ -20,8 +20,8 @@ struct DueCheck {
 /// What a connection needs from its paths.
 struct PathDemand {
   Activity activity = Activity::kIdle;
-  Duration min_deadline{};                ///< Zero without a call.
-  TimePoint media_time = kDistantPast;    ///< When `activity` last had media.
+  Duration min_deadline{};              ///< Zero without a call.
+  TimePoint media_time = kDistantPast;  ///< When `activity` last had media.
   std::optional<PathId> primary;
 
   [[nodiscard]] bool has_media() const { return activity >= Activity::kTransferring; }

@@ -61,10 +61,10 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
 
 DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
   const Duration age = now - peer_status_time_;
-  if (age > kPeerFlagLifetime) return {.level = 1};
+  if (age > kPeerFlagLifetime) return {};
   DownlinkStatus status = peer_status_;
   if (age > kPeerQueueLifetime) status.queue_delay = {};
-  if (age > kPeerLevelLifetime) status.level = status.is_congested ? 0 : 1;
+  if (age > kPeerLevelLifetime) status.level = 0;
   return status;
 }
 
@@ -87,10 +87,10 @@ PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
   // A link is down if no relay answers on it, which says nothing about a path with a lease.
   const LinkSnapshot* link = links_.find_snapshot(path.link);
   const LinkState link_state = link == nullptr ? LinkState::kUp : link->state;
-  const bool is_affected = path.is_relayed() ? link_state != LinkState::kUp
-                                             : link_state == LinkState::kSuspect &&
-                                                   path.kind == PathKind::kDirect &&
-                                                   path.has_lease(now);
+  const bool is_affected = path.is_relayed()
+                               ? link_state != LinkState::kUp
+                               : link_state == LinkState::kSuspect &&
+                                     path.kind == PathKind::kDirect && path.has_lease(now);
   return is_affected ? PathState::kSuspect : path.state;
 }
 
@@ -148,8 +148,9 @@ PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint 
   const LinkCandidates* remote =
       path.is_relayed() ? find_listener_link(path.get_relay()) : table_.find_remote_link(path);
   const SocketAddress address = find_address(path).value_or(SocketAddress{});
-  const bool is_host = !path.is_public || !path.remote_link ||
-                       (remote != nullptr && std::ranges::count(remote->host_addresses, address) > 0);
+  const bool is_host =
+      !path.is_public || !path.remote_link ||
+      (remote != nullptr && std::ranges::count(remote->host_addresses, address) > 0);
   const CandidateKind direct_kind = is_host ? CandidateKind::kHost : CandidateKind::kReflexive;
   const bool is_standby = path.is_relayed() ? find_relayed_path(path.link, now) == &path &&
                                                   snapshot.state < PathState::kSuspect
@@ -237,8 +238,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   snapshot.header_size = (is_ipv6 ? kIpv6UdpHeaderSize : kIpv4UdpHeaderSize) +
                          (path.is_relayed() ? kRelayedHeaderSize : kDirectHeaderSize);
   // The link's cost has its own queue and jitter.
-  const Duration own_queue =
-      path.kind == PathKind::kLocal ? Duration{} : link.uplink.queue_delay;
+  const Duration own_queue = path.kind == PathKind::kLocal ? Duration{} : link.uplink.queue_delay;
   snapshot.cost = snapshot.base_delay + (link.cost - link.base_delay) +
                   (snapshot.queue_delay - own_queue) + get_penalty(path, now);
   return snapshot;
@@ -251,7 +251,8 @@ Duration PathMetrics::get_request_timeout(const Path& path, TimePoint now) const
                  link->downlink.threshold;
   }
   if (path.is_relayed())
-    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) + link_delay + kAnswerMargin;
+    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) + link_delay +
+           kAnswerMargin;
   // Only the latest RTT shows a queue on the way back from the peer.
   const LinkLimit limit = get_path_limit(path, now);
   const Duration extra_delay = std::max(limit.queue_delay, path.latest_rtt - path.base_rtt);

@@ -64,7 +64,8 @@ PathSet::PathSet(const CoreContext& context, LinkTable& links, DeviceId peer, Ch
 }
 
 void PathSet::set_peer_candidates(CandidateSet set, TimePoint /*now*/) {
-  if (set.version > table_.get_peer_candidates().version) table_.set_peer_candidates(std::move(set));
+  if (set.version > table_.get_peer_candidates().version)
+    table_.set_peer_candidates(std::move(set));
 }
 
 void PathSet::add_hint(const SocketAddress& address, std::optional<LinkId> link) {
@@ -213,7 +214,8 @@ void PathSet::handle_response(const ChallengeResponse& response, TimePoint now) 
 
 void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
   answer_time_ = now;
-  if (const auto destination = path.find_destination()) ledger_.record_answer(*destination, send_time);
+  if (const auto destination = path.find_destination())
+    ledger_.record_answer(*destination, send_time);
   // Only a challenge's response ends a suspension.
   if (!path.has_lease(now) || now >= path.unanswered.get_end_time(path.base_rtt)) return;
   path.unanswered.record_answer(send_time);
@@ -269,8 +271,7 @@ void PathSet::handle_feedback(const RealtimePayload& payload, TimePoint now) {
       entry.fate = PacketLog::Fate::kSettled;
       record_fate(*path, /*has_arrived=*/false, now);
     }
-    if (payload.is_urgent &&
-        entry.send_time >= path->unanswered.get_first_time()) {
+    if (payload.is_urgent && entry.send_time >= path->unanswered.get_first_time()) {
       mark_suspect(*path, now);
     }
   }
@@ -471,7 +472,8 @@ TimePoint PathSet::get_next_timeout() const { return timeout_; }
 std::span<const PathSnapshot> PathSet::get_snapshots(TimePoint now) {
   thread_local std::vector<PathSnapshot> snapshots;
   snapshots.clear();
-  for (const Path& path : table_.get_paths()) snapshots.push_back(metrics_.make_snapshot(path, now));
+  for (const Path& path : table_.get_paths())
+    snapshots.push_back(metrics_.make_snapshot(path, now));
   std::ranges::sort(snapshots, {},
                     [](const PathSnapshot& path) { return std::pair(path.cost, path.id); });
   return snapshots;

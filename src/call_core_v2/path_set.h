@@ -92,7 +92,9 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
   /// Valid after `advance`. A check stays due until its packet is recorded or its challenge
   /// created.
-  [[nodiscard]] std::span<const DueCheck> get_due_checks() const { return checks_.get_due_checks(); }
+  [[nodiscard]] std::span<const DueCheck> get_due_checks() const {
+    return checks_.get_due_checks();
+  }
 
   // Timers and results.
 
@@ -110,7 +112,9 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
   /// Returns when a relay last reported that it can deliver to the peer, or `kDistantPast`.
   [[nodiscard]] TimePoint get_relay_answer_time() const { return relay_answer_time_; }
-  [[nodiscard]] const CandidateSet& get_peer_candidates() const { return table_.get_peer_candidates(); }
+  [[nodiscard]] const CandidateSet& get_peer_candidates() const {
+    return table_.get_peer_candidates();
+  }
 
  private:
   struct PendingChallenge {
@@ -122,7 +126,8 @@ class PathSet final : public FlowObserver {
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
   /// Records that the packet of `send_time` on the direct `path` has reached the peer.
   void record_delivery(Path& path, TimePoint send_time, TimePoint now);
-  void record_direct_arrival(Path& path, const PacketLog::Entry& entry, std::uint32_t timestamp, TimePoint now);
+  void record_direct_arrival(Path& path, const PacketLog::Entry& entry, std::uint32_t timestamp,
+                             TimePoint now);
   void trigger_challenges(LinkId remote_link, TimePoint now);
   void record_media(Path& path, bool is_voice, TimePoint now);
   void mark_usable(Path& path, TimePoint now);

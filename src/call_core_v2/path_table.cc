@@ -33,9 +33,8 @@ bool lists_relay(const CandidateSet& set, ServerId relay) {
 
 /// Returns whether a link has another address than before, or has returned or reached the pool.
 bool has_moved(const LinkCandidates& before, const LinkCandidates& after) {
-  return !after.is_silent &&
-         (before.is_silent || before.host_addresses != after.host_addresses ||
-          before.reflexive_addresses != after.reflexive_addresses);
+  return !after.is_silent && (before.is_silent || before.host_addresses != after.host_addresses ||
+                              before.reflexive_addresses != after.reflexive_addresses);
 }
 
 PathKind classify_pair(const LocalLink& link, const SocketAddress& address, PairPriority priority) {

@@ -52,7 +52,8 @@ class MediaLedger {
                     bool allows_long_timeout, TimePoint now);
   void record_answer(Destination destination, TimePoint send_time);
   /// Applies what `relay` knew of the links when the packet of `send_time` arrived. It knew the
-  /// media of other paths only up to `handover_time`, so it cannot vouch for a link with later media.
+  /// media of other paths only up to `handover_time`, so it cannot vouch for a link with later
+  /// media.
   void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
                      TimePoint handover_time);
 
