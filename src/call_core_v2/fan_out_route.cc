@@ -1,0 +1,61 @@
+#include "call_core_v2/fan_out_route.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace roamlink::v2 {
+namespace {
+
+// A listener reports once a second by itself.
+constexpr Duration kConfirmationLifetime = 1200ms;
+// A second request precedes the deadline, so that one lost packet avoids no hop.
+constexpr Duration kRequestInterval = 55ms;
+constexpr Duration kFeedbackMargin = 80ms;
+constexpr Duration kAvoidanceDuration = 10s;
+
+}  // namespace
+
+ServerId FanOutRoute::select_first_relay(const PathSnapshot& path, ServerId copying_relay,
+                                         bool is_primary, TimePoint now) {
+  if (now >= feedback_deadline_) avoid_hop(now);
+  const ServerId own_relay = std::get<ServerId>(path.far_end);
+  const bool is_avoided =
+      avoided_relay_ == copying_relay && now - avoidance_time_ < kAvoidanceDuration;
+  const ServerId relay = is_avoided ? own_relay : copying_relay;
+  if (!is_primary) return relay;
+  feedback_delay_ = 2 * (path.base_delay + path.queue_delay) + kFeedbackMargin;
+  const std::optional<ServerId> hop = relay == own_relay ? std::nullopt : std::optional(relay);
+  if (std::exchange(first_relay_, hop) != hop) {
+    change_time_ = now;
+    confirmation_time_ = kDistantPast;
+    feedback_deadline_ = kNever;
+  }
+  return relay;
+}
+
+bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
+  if (now - confirmation_time_ < kConfirmationLifetime || now - request_time_ < kRequestInterval)
+    return false;
+  request_time_ = now;
+  const Duration delay = 2 * (path.base_delay + path.queue_delay) + kFeedbackMargin;
+  feedback_deadline_ = std::min(feedback_deadline_, now + delay);
+  return true;
+}
+
+void FanOutRoute::handle_feedback(bool is_overdue, TimePoint now) {
+  if (!is_overdue) {
+    confirmation_time_ = now;
+    feedback_deadline_ = kNever;
+  } else if (now - change_time_ > feedback_delay_) {  // Otherwise it concerns an earlier hop.
+    avoid_hop(now);
+  }
+}
+
+void FanOutRoute::avoid_hop(TimePoint now) {
+  feedback_deadline_ = kNever;
+  if (!first_relay_) return;
+  avoided_relay_ = first_relay_;
+  avoidance_time_ = now;
+}
+
+}  // namespace roamlink::v2

@@ -1,0 +1,170 @@
+#include "call_core_v2/group_sender.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "call_core/ip_overhead.h"
+#include "call_core_v2/link_table.h"
+#include "crypto/shared_packet_protection.h"
+
+namespace roamlink::v2 {
+namespace {
+
+// A request fits an MTU of 576 bytes if its body allows that, because a larger one could be lost
+// for all listeners where the packet of each would pass.
+constexpr std::size_t kSmallContentSize = 576 - kIpv6UdpHeaderSize - kMaxFanOutHeaderSize;
+// With its headers, a request is no larger than the largest realtime packet.
+constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
+constexpr std::size_t kMaxEntrySize = 17 + kMaxTrailerSize;
+
+// The listeners' relays get one probe in this time, and a packet of three frames may bring three.
+constexpr Duration kProbeSpacing = 20ms;
+constexpr int kMaxProbeBurst = 3;
+constexpr Duration kListenerCountLifetime = 1s;
+
+}  // namespace
+
+ByteView GroupSender::seal_frames(const MemberCall& member, const RealtimePayload& payload) {
+  RealtimePayload shared{.timestamp = payload.timestamp, .frames = payload.frames};
+  for (VoiceFrame& frame : shared.frames) {
+    frame.call = {};
+    frame.sequence = static_cast<std::uint16_t>(frame.sequence + member.sequence_offset);
+  }
+  DatagramBuffer buffer;
+  ByteWriter writer(buffer);
+  encode_realtime_payload(shared, writer);
+  const ByteView plaintext = writer.get_written();
+  for (const Body& body : bodies_) {
+    if (body.cipher == member.cipher && std::ranges::equal(body.plaintext, plaintext))
+      return body.sealed;
+  }
+  Body& body = bodies_.emplace_back(
+      Body{member.cipher, {plaintext.begin(), plaintext.end()}, Bytes(kBodyPrefixSize)});
+  body.sealed.insert(body.sealed.end(), plaintext.begin(), plaintext.end());
+  seal_body(member.cipher->key, member.cipher->packet_count++, body.sealed);
+  return body.sealed;
+}
+
+ByteView GroupSender::seal_packet(const MemberCall& member, const RealtimePayload& payload,
+                                  PacketProtector& protector, DatagramBuffer& buffer) {
+  RealtimePayload own = payload;
+  own.frames.clear();
+  std::array<std::uint8_t, kRealtimePrefixSize + kMaxTrailerSize> own_buffer{};
+  ByteWriter own_writer(MutableByteView(own_buffer).first(own_buffer.size() - kSharedTagSize));
+  encode_realtime_payload(own, own_writer);
+  if (!own_writer.is_valid() || payload.has_full_sequences ||
+      estimate_encoded_size(payload) + kMaxEntrySize > kMaxContentSize) {
+    return {};
+  }
+  const MutableByteView trailer =
+      MutableByteView(own_buffer)
+          .subspan(kRealtimePrefixSize, own_writer.get_size() - kRealtimePrefixSize + kSharedTagSize);
+  const ByteView body = seal_frames(member, payload);
+  const PacketProtector::SharedSlot slot = protector.reserve_shared_packet();
+  seal_trailer({slot.key, slot.packet_number, member.cipher->group, member.cipher->key.epoch},
+               slot.header, body, trailer);
+  ByteWriter writer(buffer);
+  encode_shared_packet({slot.header, body, trailer}, writer);
+  return writer.get_written();
+}
+
+std::optional<ServerId> GroupSender::select_relay(LinkId link, TimePoint now) {
+  CopyingRelay& relay = relays_.try_emplace(link, context_, links_, link).first->second;
+  relay.advance(now);
+  return relay.select_relay(now);
+}
+
+void GroupSender::add_packet(ByteView packet, const Destination& destination) {
+  const SharedPacket parts = decode_shared_packet(packet).value();
+  std::array<std::uint8_t, kMaxEntrySize> buffer{};
+  ByteWriter writer(buffer);
+  // The listener's relay selects the links, whichever the binding id names.
+  encode_fan_out_entry({destination.relay, make_binding_id(destination.listener, LinkId{}),
+                        destination.needs_recent_proof, parts},
+                       writer);
+  const ByteView entry = writer.get_written();
+  const std::size_t max_size =
+      parts.body.size() + entry.size() <= kSmallContentSize ? kSmallContentSize : kMaxContentSize;
+  auto request = std::ranges::find_if(requests_, [&](const Request& each) {
+    return each.link == destination.link && each.relay == destination.first_relay &&
+           std::ranges::equal(each.body, parts.body) &&
+           each.body.size() + each.entries.size() + entry.size() <= max_size &&
+           std::ranges::count(each.listeners, destination.listener) == 0;
+  });
+  if (request == requests_.end()) {
+    request = requests_.insert(
+        request,
+        {destination.link, destination.first_relay, {parts.body.begin(), parts.body.end()}});
+  }
+  request->entries.insert(request->entries.end(), entry.begin(), entry.end());
+  request->listeners.push_back(destination.listener);
+  request->has_primary |= destination.is_primary;
+}
+
+bool GroupSender::reserve_probe(LinkId link, TimePoint probe_time, TimePoint now) {
+  const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  const Duration spacing = snapshot != nullptr && snapshot->uplink.is_congested
+                               ? kProbeSpacing * (kMaxRequestInterval / kPrimaryRequestInterval)
+                               : kProbeSpacing;
+  const Duration interval =
+      std::max(kPrimaryRequestInterval, static_cast<int>(listener_count_) * spacing);
+  if (now < next_probe_time_ || !is_request_due(interval, now - probe_time)) return false;
+  next_probe_time_ = std::max(next_probe_time_, now - (kMaxProbeBurst - 1) * spacing) + spacing;
+  return true;
+}
+
+void GroupSender::remove_link(LinkId link) {
+  relays_.erase(link);
+  std::erase_if(requests_, [link](const Request& request) { return request.link == link; });
+}
+
+void GroupSender::check_relay(LinkId link, CopyingRelay& relay, TimePoint now) {
+  std::size_t listener_count = 0;
+  std::size_t copied_count = 0;
+  bool is_primary = false;
+  for (const Request& request : requests_) {
+    if (request.link != link) continue;
+    listener_count += request.listeners.size();
+    if (request.relay == relay.select_relay(now)) copied_count += request.listeners.size();
+    is_primary |= request.has_primary;
+  }
+  if (listener_count == 0) return;
+  if (listener_count >= listener_count_ || now - listener_count_time_ > kListenerCountLifetime) {
+    listener_count_ = listener_count;
+    listener_count_time_ = now;
+  }
+  relay.send_probe(is_primary, now);
+  if (2 * (listener_count - copied_count) > listener_count_) relay.reject_relay(now);
+}
+
+void GroupSender::flush_packets(TimePoint now) {
+  // The probes go first, so that the time for which a request occupies the link is no queue.
+  for (auto& [link, relay] : relays_) {
+    relay.advance(now);
+    check_relay(link, relay, now);
+  }
+  std::ranges::stable_partition(requests_, &Request::has_primary);
+  for (const Request& request : requests_) send_request(request);
+  requests_.clear();
+  bodies_.clear();
+}
+
+void GroupSender::send_request(const Request& request) {
+  if (sequence_ == 0) stream_ = generate_random<std::uint16_t>(context_.random);
+  context_.directory.send_fan_out(request.link,
+                                  {.shard_byte = static_cast<std::uint8_t>(context_.own_id),
+                                   .relay = request.relay,
+                                   .stream = stream_,
+                                   .sequence = sequence_,
+                                   .body = request.body,
+                                   .entries = request.entries});
+  sequence_ = (sequence_ + 1) % (1U << kFanOutSequenceBits);
+}
+
+TimePoint GroupSender::get_next_timeout() const {
+  TimePoint timeout = requests_.empty() ? kNever : kDistantPast;
+  for (const auto& [link, relay] : relays_) timeout = std::min(timeout, relay.get_next_timeout());
+  return timeout;
+}
+
+}  // namespace roamlink::v2
