@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "call_core/link_description.h"
+
 namespace roamlink {
 namespace {
 
@@ -21,49 +23,12 @@ constexpr Duration kUnheardDuration = 1700ms;
 constexpr Duration kSpareLinkSilence = 130ms;
 // A link that returns silently is a standby again within a second, for 1.5% of one stream's bytes.
 constexpr Duration kPollInterval = 600ms;
-// A smaller change of the delay to the pool is not worth a new version of the candidate set.
-constexpr Duration kPoolDelayTolerance = 8ms;
 // A link on which a peer was heard this recently works, even if no server answers on it.
 constexpr Duration kPeerEvidenceDuration = 5s;
-
-template <typename List>
-bool has_addition(const List& before, const List& after) {
-  return std::ranges::any_of(
-      after, [&](const auto& item) { return std::ranges::find(before, item) == before.end(); });
-}
 
 bool lacks_capacity(const SupervisedLink& link, TimePoint now) {
   return link.budget.is_congested(now) || link.overload.is_overloaded(now) ||
          is_gateway_link(link.get_id());
-}
-
-/// Most wired interfaces on which no server has answered are bridges without a route.
-bool is_unrouted_bridge(const SupervisedLink& link, const LinkReachability& reachability) {
-  return link.config.kind == LinkKind::kWired && !reachability.server_rtt;
-}
-
-/// Returns whether the link has a new address, or has reached the pool.
-bool is_newly_reachable(const LinkCandidates& before, const LinkCandidates& after) {
-  return has_addition(before.host_addresses, after.host_addresses) ||
-         has_new_mapping(before, after) || (before.bindings.empty() && !after.bindings.empty());
-}
-
-/// Returns whether the NAT has replaced the link's mapping. A new port that first shows the NAT to
-/// be symmetric is only the observation of another server.
-bool is_nat_rebind(LinkCandidates before, const LinkCandidates& after) {
-  before.has_symmetric_nat |= after.has_symmetric_nat;
-  return has_new_mapping(before, after);
-}
-
-CandidateChange classify_change(const LinkCandidates& before, const LinkCandidates& after) {
-  if (before == after) return CandidateChange::kNone;
-  if (after.is_silent) return CandidateChange::kRemoval;
-  if (is_newly_reachable(before, after)) return CandidateChange::kReachability;
-  if (before.is_silent) return CandidateChange::kReturn;
-  const bool is_addition = before.is_metered != after.is_metered ||
-                           has_addition(before.bindings, after.bindings) ||
-                           has_addition(before.reflexive_addresses, after.reflexive_addresses);
-  return is_addition ? CandidateChange::kAddition : CandidateChange::kRemoval;
 }
 
 }  // namespace
@@ -162,7 +127,7 @@ void LinkSupervisor::poll_unheard_links(TimePoint now) {
         now - link->poll_time < kPollInterval)
       continue;
     link->poll_time = now;
-    if (!is_unrouted_bridge(*link, directory_.get_reachability(link->get_id())))
+    if (!is_unrouted_bridge(link->config, directory_.get_reachability(link->get_id())))
       directory_.poll_relay(link->get_id(), now);
   }
 }
@@ -172,35 +137,7 @@ LinkCandidates LinkSupervisor::describe_link(const SupervisedLink& link, TimePoi
   const bool stays_silent = link.is_silent() && link.receive_time < link.probe_time;
   const bool is_unheard =
       !reachability.is_responsive && now - link.receive_time >= kPeerEvidenceDuration;
-  LinkCandidates candidates{.id = link.get_id(),
-                            .kind = link.config.kind,
-                            .is_metered = link.config.is_metered,
-                            .is_dependent = link.config.is_tunnel || link.config.is_relay_only,
-                            .is_silent = stays_silent || is_unheard || now >= link.probe_timeout,
-                            .has_symmetric_nat = reachability.has_symmetric_nat,
-                            .pool_delay = reachability.min_server_rtt / 2,
-                            .bindings = reachability.bindings};
-  // Peers would check all the bindings of a bridge.
-  if (is_unrouted_bridge(link, reachability)) candidates.bindings.clear();
-  if (!link.config.is_relay_only) {
-    candidates.reflexive_addresses = reachability.reflexive_addresses;
-    std::ranges::remove_copy_if(link.config.addresses,
-                                std::back_inserter(candidates.host_addresses), is_wildcard_address);
-  }
-  if (const std::optional<SocketAddress>& mapped = link.config.mapped_address) {
-    auto& addresses = candidates.reflexive_addresses;
-    const auto replaced =
-        std::ranges::remove(addresses, mapped->get_family(), &SocketAddress::get_family);
-    addresses.erase(replaced.begin(), replaced.end());
-    addresses.push_back(*mapped);
-    candidates.has_symmetric_nat = false;
-  }
-  const Duration known_delay = link.candidates.pool_delay;
-  if (known_delay != Duration{} &&
-      std::chrono::abs(candidates.pool_delay - known_delay) < kPoolDelayTolerance) {
-    candidates.pool_delay = known_delay;
-  }
-  return candidates;
+  return roamlink::describe_link(link, reachability, stays_silent || is_unheard || now >= link.probe_timeout);
 }
 
 CandidateChange LinkSupervisor::update_candidates(SupervisedLink& link, TimePoint now) {
@@ -255,11 +192,7 @@ CandidateChange LinkSupervisor::advance(TimePoint now) {
   const bool had_pool = pool_loss_time_ == kNever;
   pool_loss_time_ = is_pool_unresponsive() ? std::min(pool_loss_time_, now) : kNever;
   if (change != CandidateChange::kNone) {
-    ++candidate_set_.version;
-    // Links that reach the pool come first, so that the size limit drops the others.
-    std::ranges::stable_partition(candidate_set_.links,
-                                  [](const auto& link) { return !link.bindings.empty(); });
-    encoded_candidate_set_ = encode_candidate_set(candidate_set_);
+    encoded_candidate_set_ = encode_next_version(candidate_set_);
   }
   // The bindings stay in the set, but connections must plan without them.
   return had_pool && pool_loss_time_ != kNever ? std::max(change, CandidateChange::kRemoval)
