@@ -20,6 +20,9 @@ enum class CandidateChange : std::uint8_t {
   kReachability,  ///< A link has a new address, or has reached the pool.
 };
 
+/// A link that loses more cannot carry a call, so a dependent link may replace it.
+inline constexpr float kMaxUsableLossRatio = 0.1F;
+
 /// What the device's own calls have observed on one link. Times are `kDistantPast` if never.
 struct LinkFeedback {
   TimePoint decrease_time = kDistantPast;  ///< When a queue or a policer last lowered its budget.
@@ -94,7 +97,8 @@ class LocalLinks {
   [[nodiscard]] MutableByteView handle_relay_datagram(const Route& route, ServerId relay,
                                                       MutableByteView datagram, TimePoint now);
   /// Applies the trailer of the last such datagram, because its packet is authentic or a duplicate.
-  void accept_trailer(const PacketHeader& header, TimePoint now);
+  /// Returns whether it had a valid one.
+  bool accept_trailer(const PacketHeader& header, TimePoint now);
   /// Records that an authenticated datagram of a peer or a server arrived.
   /// Precondition: the link exists.
   void record_reception(LinkId id, TimePoint now);

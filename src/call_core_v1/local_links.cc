@@ -60,7 +60,7 @@ MutableByteView LocalLinks::handle_relay_datagram(const Route& /*route*/, Server
   return datagram;
 }
 
-void LocalLinks::accept_trailer(const PacketHeader& /*header*/, TimePoint /*now*/) {}
+bool LocalLinks::accept_trailer(const PacketHeader& /*header*/, TimePoint /*now*/) { return false; }
 
 void LocalLinks::record_reception(LinkId id, TimePoint now) {
   implementation_->links.record_reception(*implementation_->links.find_link(id), now);

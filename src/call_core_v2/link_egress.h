@@ -1,5 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <list>
+
+#include "base/token_bucket.h"
 #include "call_core_v2/link_monitor.h"
 #include "crypto/relay_authentication.h"
 
@@ -34,9 +40,16 @@ class PacketSource {
   ~PacketSource() = default;
 };
 
-/// The output of one link.
+/// The output of one link. A source marks a priority as due, and builds its packet when it is
+/// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
+///
+/// Voice, copies and files are limited at their sources. Recovery has a budget of its own. Upkeep
+/// and exploration share a smaller one, and pause after a move.
 class LinkEgress {
  public:
+  /// `sink` and `monitor` must outlive the egress.
+  LinkEgress(LinkId link, DatagramSink& sink, LinkMonitor& monitor);
+
   /// Idempotent. Both take constant time.
   void mark_due(PacketSource& source, Priority priority);
   void remove_source(PacketSource& source);
@@ -44,6 +57,30 @@ class LinkEgress {
   void send_datagram(const Transmit& transmit, Priority priority, TimePoint now);
   /// Charges `size` bytes if the budget of `priority` allows a packet now.
   [[nodiscard]] bool try_consume(Priority priority, std::size_t size, TimePoint now);
+  /// Scales the budgets.
+  void set_connection_count(std::size_t connection_count, TimePoint now);
+
+  /// Polls the due sources by priority, each priority in the order of marking, within the budgets.
+  void flush_packets(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+
+ private:
+  static constexpr std::size_t kPriorityCount = to_underlying(Priority::kExploration) + 1;
+  using Queue = std::list<PacketSource*>;
+
+  /// Returns the earliest time, not before `now`, at which `priority` may send a packet.
+  [[nodiscard]] TimePoint get_ready_time(Priority priority, TimePoint now) const;
+  void charge_bytes(Priority priority, std::size_t size, TimePoint now);
+  void flush_queue(Priority priority, TimePoint now);
+
+  LinkId link_;
+  DatagramSink& sink_;
+  LinkMonitor& monitor_;
+  std::array<Queue, kPriorityCount> queues_;
+  absl::flat_hash_map<std::pair<PacketSource*, Priority>, Queue::iterator> entries_;
+  TokenBucket recovery_budget_;
+  TokenBucket upkeep_budget_;
+  TimePoint next_timeout_ = kNever;
 };
 
 }  // namespace roamlink::v2

@@ -1,17 +1,14 @@
 #pragma once
 
-#include "call_core/local_link.h"
-#include "directory/directory_client.h"
-#include "link/link_estimator.h"
-#include "wire/hop_messages.h"
+#include <absl/container/inlined_vector.h>
+
+#include <vector>
+
+#include "call_core/local_links.h"
+#include "call_core_v2/link_health.h"
+#include "call_core_v2/relay_stream.h"
 
 namespace roamlink::v2 {
-
-enum class LinkState : std::uint8_t {
-  kUp,
-  kSuspect,  ///< Something is overdue on it, while another link receives.
-  kDown,     ///< No relay answers on it, and no peer is heard.
-};
 
 /// The values are the ranks of a bind request.
 enum class LinkRole : std::uint8_t { kPreferred, kStandby, kOther, kLastResort };
@@ -28,9 +25,22 @@ struct LinkSnapshot {
   TimePoint move_time = kDistantPast;  ///< Of the last new address or failover onto the link.
 };
 
-/// The health, the estimators and the link reports of one local link.
+/// What the directory client should send on a link that may have failed.
+enum class ProofNeed : std::uint8_t {
+  kNone,
+  kOneRelay,   ///< One request, whose answer shows a new NAT mapping or the link's return.
+  kAllRelays,  ///< Repeated requests, whose timeouts show that the link is down.
+};
+
+/// The health, the estimators and the link reports of one local link. Bindings and proofs belong to
+/// the directory client. Performs no I/O and reads no clock.
 class LinkMonitor {
  public:
+  /// `link` must outlive the monitor.
+  explicit LinkMonitor(const LocalLink& link) : link_(link) {}
+
+  // For channels.
+
   /// `sent_count` packets of the flow were sent since its previous report's echo, and
   /// `received_count` arrived. Precondition: `report` is authentic and was not seen before.
   void handle_flow_report(ServerId relay, const FlowReport& report, bool has_voice,
@@ -40,6 +50,85 @@ class LinkMonitor {
   [[nodiscard]] LinkSnapshot get_snapshot(TimePoint now) const;
   /// Returns the least RTT to `relay`, or an estimate from the nearest home.
   [[nodiscard]] Duration get_base_rtt(ServerId relay) const;
+
+  // Input of the device.
+
+  void record_reception(TimePoint now);
+  /// Precondition: the reception of the trailer's packet was recorded.
+  void handle_trailer(ServerId relay, const HopTrailer& trailer, RelayStream::Content content,
+                      TimePoint now);
+  void handle_reachability(const LinkReachability& reachability);
+  /// The link has a new address, or has replaced a failed one. With `has_calls`, the budgets start
+  /// low, because other devices may be moving too.
+  void handle_move(bool has_calls, TimePoint now);
+  void record_file_bytes(std::size_t size, TimePoint now);
+  /// Sets the results of the ranking.
+  void set_role(LinkRole role, bool takes_copies);
+  /// Voice that was sent at `send_time` has started on another link, so it should arrive here too.
+  void expect_packet(TimePoint send_time);
+  /// Has one relay asked, because the link may have failed unnoticed.
+  void request_verification(TimePoint now);
+  /// Tells the relays with active streams soon, because the content of reports has changed.
+  void request_reports(TimePoint now);
+
+  // Timers and output.
+
+  /// `other_send_time` is the newest `get_evidence_time` of the other links. `now` is the time of
+  /// the InputClock.
+  void advance(TimePoint other_send_time, TimePoint now);
+  [[nodiscard]] std::optional<DueReport> poll_report(TimePoint now);
+  /// `is_only_link` says that no other link can carry calls.
+  [[nodiscard]] ProofNeed poll_proof_need(bool is_only_link, TimePoint now);
+  /// Excludes `get_report_time`.
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] TimePoint get_report_time() const;
+
+  // State.
+
+  [[nodiscard]] const LinkHealth& get_health() const { return health_; }
+  /// Returns about when the last packet that arrived was sent.
+  [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
+  [[nodiscard]] TimePoint get_move_time() const { return move_time_; }
+  [[nodiscard]] bool has_reached_pool() const { return home_rtt_.has_value(); }
+  [[nodiscard]] bool has_active_stream(ServerId relay, TimePoint now) const;
+  [[nodiscard]] bool is_uplink_congested(TimePoint now) const;
+  [[nodiscard]] LinkFeedback get_feedback(TimePoint now) const;
+
+ private:
+  /// What flows to one relay have measured.
+  struct Uplink {
+    ServerId relay{};
+    HopBaseline baseline;
+    Duration min_rtt = Duration::max();
+    TimePoint report_time;
+  };
+
+  [[nodiscard]] Uplink& ensure_uplink(ServerId relay, TimePoint now);
+  [[nodiscard]] RelayStream& ensure_stream(ServerId relay, TimePoint now);
+  [[nodiscard]] Duration get_base_delay() const;
+  [[nodiscard]] Duration compute_cost(const LinkSnapshot& snapshot, TimePoint now) const;
+  /// A packet is overdue that the far end should have sent at `send_time`.
+  void record_missing_packet(TimePoint send_time);
+  void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
+
+  const LocalLink& link_;
+  LinkHealth health_;
+  LinkEstimator uplink_;
+  LinkEstimator downlink_;
+  std::vector<Uplink> uplinks_;
+  absl::InlinedVector<RelayStream, 3> streams_;
+  std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
+  LinkRole role_ = LinkRole::kOther;
+  bool takes_copies_ = false;
+  bool is_responsive_ = true;
+  ProofNeed proof_need_ = ProofNeed::kNone;
+  LinkFeedback feedback_;
+  TimePoint evidence_time_ = kDistantPast;
+  TimePoint move_time_ = kDistantPast;
+  /// While nothing has arrived since a timeout: when a relay is asked next, and until when.
+  TimePoint poll_time_ = kNever;
+  TimePoint poll_end_time_ = kDistantPast;
+  TimePoint next_poll_time_ = kDistantPast;  ///< The earliest that the rate limit allows.
 };
 
 }  // namespace roamlink::v2

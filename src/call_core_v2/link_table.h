@@ -1,43 +1,122 @@
 #pragma once
 
+#include <array>
+#include <memory>
+#include <vector>
+
 #include "call_core/local_links.h"
+#include "call_core_v2/file_path_counter.h"
+#include "call_core_v2/hop_table.h"
 #include "call_core_v2/link_egress.h"
+#include "call_core_v2/relay_failures.h"
 
 namespace roamlink::v2 {
 
-class FlowObserver {
- public:
-  /// Passes `report` to the link's monitor too, and requests an advance.
-  virtual void handle_flow_report(const FlowReport& report, TimePoint now) = 0;
+/// A link of this device, with the state that all connections share.
+struct MonitoredLink : LocalLink {
+  MonitoredLink(LinkId id, const LinkConfig& link_config, DatagramSink& sink)
+      : LocalLink{link_config, {.id = id, .kind = link_config.kind}}, egress(id, sink, monitor) {}
 
- protected:
-  ~FlowObserver() = default;
+  LinkMonitor monitor{*this};
+  LinkEgress egress;
+  FilePathCounter file_paths;
 };
 
-/// What channels use of the device. It ranks the links and sends their reports. A change of a
+/// The links of the device. It ranks them, and sends their reports and proofs. A change of a
 /// snapshot wakes no channel; each reads it when it next sends.
 class LinkTable {
  public:
-  /// Returns the snapshots of the last `LocalLinks::advance` or report: the preferred link first,
-  /// then by ascending cost.
-  [[nodiscard]] std::span<const LinkSnapshot> get_snapshots() const;
+  /// Only stores its arguments, which must outlive it.
+  LinkTable(const CoreContext& context, DatagramSink& sink) : context_(context), sink_(sink) {}
+
+  // For channels.
+
+  /// Returns the snapshots of the last `advance` or change of the links, from the best to the
+  /// worst: the preferred link, the standby, and the others.
+  [[nodiscard]] std::span<const LinkSnapshot> get_snapshots() const { return snapshots_; }
   /// Returns null if the link does not exist.
   [[nodiscard]] const LinkSnapshot* find_snapshot(LinkId link) const;
   [[nodiscard]] DownlinkStatus get_downlink_status() const;
-  /// Precondition of both: the link exists.
-  [[nodiscard]] LinkMonitor& get_monitor(LinkId link);
-  [[nodiscard]] LinkEgress& get_egress(LinkId link);
+  /// Precondition of these three: the link exists.
+  [[nodiscard]] LinkMonitor& get_monitor(LinkId link) { return find_link(link)->monitor; }
+  [[nodiscard]] LinkEgress& get_egress(LinkId link) { return find_link(link)->egress; }
+  [[nodiscard]] FilePathCounter& get_file_paths(LinkId link) { return find_link(link)->file_paths; }
   /// Withdraws `source` from the egress of every link.
   void remove_source(PacketSource& source);
 
   /// Reports count only if they come from `relay` on `link`. Returns nothing if all ids are in use.
-  [[nodiscard]] std::optional<HopId> open_hop(LinkId link, ServerId relay, FlowObserver& observer);
-  void close_hop(HopId hop);
+  [[nodiscard]] std::optional<HopId> open_hop(LinkId link, ServerId relay, FlowObserver& observer) {
+    return hops_.open_hop(link, relay, observer);
+  }
+  void close_hop(HopId hop) { hops_.close_hop(hop); }
 
   /// Shared by all channels: a relay that one found dead is tried last by all, for 5 s or until it
   /// sends a flow report.
-  void record_relay_failure(ServerId relay, TimePoint now);
-  [[nodiscard]] bool has_relay_failed(ServerId relay, TimePoint now) const;
+  void record_relay_failure(ServerId relay, TimePoint now) { failures_.record_failure(relay, now); }
+  [[nodiscard]] bool has_relay_failed(ServerId relay, TimePoint now) const {
+    return failures_.has_failed(relay, now);
+  }
+
+  // For LocalLinks, whose contracts these have.
+
+  void add_link(LinkId id, const LinkConfig& config, bool has_sessions, TimePoint now);
+  void update_link(LinkId id, const LinkConfig& config, TimePoint now);
+  void remove_link(LinkId id, TimePoint now);
+  [[nodiscard]] MonitoredLink* find_link(LinkId id) const {
+    return to_underlying(id) < kMaxLinkCount ? slots_[to_underlying(id)].get() : nullptr;
+  }
+  [[nodiscard]] std::span<const LocalLink* const> get_links() const { return local_links_; }
+  void set_connection_count(std::size_t connection_count, TimePoint now);
+
+  void record_reception(LinkId id, TimePoint now);
+  void handle_flow_report(LinkId link, ServerId relay, ByteView datagram, TimePoint now);
+  /// Precondition: `trailer` is authentic.
+  void handle_trailer(LinkId id, ServerId relay, const HopTrailer& trailer,
+                      RelayStream::Content content, TimePoint now);
+  /// The link has a new NAT mapping.
+  void handle_move(LinkId id, TimePoint now) { get_monitor(id).handle_move(has_calls_, now); }
+
+  /// Applies timeouts, ranks the links, and sends the due reports and proofs.
+  void advance(bool has_calls, TimePoint now);
+  void flush_packets(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Returns the time of the last `advance`.
+  [[nodiscard]] TimePoint get_advance_time() const { return advance_time_; }
+
+ private:
+  /// The part of link reports whose change the relays must hear soon.
+  struct Selection {
+    LinkId preferred_link{};
+    LinkId standby_link{};  ///< `preferred_link` if there is none.
+    bool has_copy_standby = false;
+
+    friend bool operator==(const Selection&, const Selection&) = default;
+  };
+
+  void update_ranking(TimePoint now);
+  /// Makes the preferred link the incumbent, unless the incumbent may have lost only a few packets.
+  void update_incumbent(TimePoint now);
+  /// Returns whether the reports of `link` wait for the preferred link to receive or to fail.
+  [[nodiscard]] bool holds_reports(const MonitoredLink& link) const;
+  /// Returns the best link other than `id` that is not known to have failed.
+  [[nodiscard]] std::optional<LinkId> find_other_link(LinkId id) const;
+  void send_reports(MonitoredLink& link, TimePoint now);
+  void send_proofs(MonitoredLink& link, TimePoint now);
+
+  const CoreContext& context_;
+  DatagramSink& sink_;
+  std::array<std::unique_ptr<MonitoredLink>, kMaxLinkCount> slots_;
+  std::vector<MonitoredLink*> links_;          ///< Newest first.
+  std::vector<const LocalLink*> local_links_;  ///< The base objects of `links_`.
+  std::vector<LinkSnapshot> snapshots_;
+  Selection selection_;
+  std::optional<LinkId> incumbent_;  ///< May name a link that was removed.
+  HopTable hops_;
+  RelayFailures failures_;
+  std::size_t connection_count_ = 0;
+  bool has_calls_ = false;
+  TimePoint advance_time_;
+  TimePoint snapshot_expiry_time_ = kNever;
 };
 
 [[nodiscard]] LinkTable& get_link_table(LocalLinks& links);

@@ -16,11 +16,11 @@ class DirectoryClient::Implementation {
  public:
   Implementation(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                  RandomSource& random, StateCache& cache, const InjectedDefects& defects,
-                 DropCounters& drop_counters, TimePoint now)
+                 DropCounters& drop_counters, TimePoint now, std::uint64_t features)
       : registry_(identity, sink, random, cache, defects, drop_counters, now),
         context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
-        relays_(context_),
+        relays_(context_, features),
         beacons_(context_),
         map_exchange_(context_),
         burst_timer_(random, now) {
@@ -162,9 +162,9 @@ class DirectoryClient::Implementation {
 DirectoryClient::DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity,
                                  DatagramSink& sink, RandomSource& random, StateCache& cache,
                                  const InjectedDefects& defects, DropCounters& drop_counters,
-                                 TimePoint now)
+                                 TimePoint now, std::uint64_t features)
     : implementation_(std::make_unique<Implementation>(identity, sink, random, cache, defects,
-                                                       drop_counters, now)) {}
+                                                       drop_counters, now, features)) {}
 
 DirectoryClient::~DirectoryClient() = default;
 
@@ -181,6 +181,10 @@ void DirectoryClient::remove_link(LinkId link, TimePoint now) {
   implementation_->registry_.remove_link(link);
   implementation_->beacons_.remove_link(link);
   implementation_->finish_input(now);
+}
+
+void DirectoryClient::set_link_rank(LinkId link, std::uint8_t rank) {
+  implementation_->relays_.set_link_rank(link, rank);
 }
 
 void DirectoryClient::set_has_sessions(bool has_sessions, TimePoint now) {
@@ -293,6 +297,15 @@ std::optional<ServerId> DirectoryClient::find_relay(const SocketAddress& address
 std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
                                                                  ServerId server) const {
   return implementation_->relays_.find_relay_address(link, server);
+}
+
+const SymmetricKey* DirectoryClient::find_hop_key(ServerId server) const {
+  return implementation_->relays_.find_hop_key(server);
+}
+
+void DirectoryClient::send_link_report(LinkId link, LinkId sending_link, ServerId server,
+                                       const LinkReport& report) {
+  implementation_->relays_.send_link_report(link, sending_link, server, report);
 }
 
 const SymmetricKey* DirectoryClient::find_forwarding_key() const {

@@ -17,6 +17,7 @@
 #include "roamlink/status.h"
 #include "wire/beacon.h"
 #include "wire/candidate_set.h"
+#include "wire/hop_messages.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -103,14 +104,17 @@ using DirectoryEvent =
 /// bindings and the beacons. Performs no I/O and reads no clock.
 class DirectoryClient {
  public:
+  /// Bind requests list `features`; see wire/features.h.
   DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                   RandomSource& random, StateCache& cache, const InjectedDefects& defects,
-                  DropCounters& drop_counters, TimePoint now);
+                  DropCounters& drop_counters, TimePoint now, std::uint64_t features = 0);
   ~DirectoryClient();
 
   /// Adds the link or replaces its configuration. Changed addresses are proven at once.
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link, TimePoint now);
+  /// Sets `BindRequest::link_rank` for the later requests of `link`, which need not exist yet.
+  void set_link_rank(LinkId link, std::uint8_t rank);
   /// Selects the proof interval: 4 s with a session, one burst per 20 to 25 s without.
   void set_has_sessions(bool has_sessions, TimePoint now);
   /// Proves the bindings of `link` at once, because a path on it is suspect. Rate-limited.
@@ -174,6 +178,12 @@ class DirectoryClient {
   [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
   /// Returns the address at which `link` reaches the relay `server`.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  /// Returns the key of the trailers of the home relay `server`, or null if it has no route table.
+  [[nodiscard]] const SymmetricKey* find_hop_key(ServerId server) const;
+  /// Sends `report`, about the binding of `link` at `server`, over `sending_link`. Sets its
+  /// `binding`, `bind_sequence` and `is_from_other_source`.
+  void send_link_report(LinkId link, LinkId sending_link, ServerId server,
+                        const LinkReport& report);
   /// Returns the key of flow packets and forward requests, or null if there is no pool key yet.
   [[nodiscard]] const SymmetricKey* find_forwarding_key() const;
   /// Returns the serial of the device's certificate.

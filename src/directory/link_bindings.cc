@@ -147,6 +147,11 @@ std::optional<SocketAddress> LinkBindings::find_relay_address(
   return select_server_address(config_.addresses, *info, ServerPort::kRelay, preferred_family);
 }
 
+std::optional<SocketAddress> LinkBindings::find_binding_address(ServerId server) {
+  const Slot* slot = find_slot(server);
+  return slot != nullptr ? find_relay_address(server, slot->family) : std::nullopt;
+}
+
 LinkBindings::Slot* LinkBindings::find_slot(ServerId server) {
   const auto slot =
       std::ranges::find(slots_, server, [](const Slot& each) { return each.binding.server; });
@@ -242,7 +247,9 @@ BindRequest LinkBindings::create_request(const SocketAddress& relay) {
           .link = link_,
           .serial = context_.get_identity().certificate.serial,
           .sequence = pool_.next_sequence++,
-          .padding_size = may_use_ipv6 ? kIpv6PaddingSize : 0};
+          .padding_size = may_use_ipv6 ? kIpv6PaddingSize : 0,
+          .features = pool_.features,
+          .link_rank = pool_.link_ranks.at(to_underlying(link_))};
 }
 
 void LinkBindings::send_message(const SocketAddress& relay, const BindRequest& request) {

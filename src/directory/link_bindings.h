@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -38,6 +39,8 @@ struct PoolAccess {
   /// Shared, so that a relay can order the requests of a link across a change of network.
   std::uint32_t next_sequence = 0;
   std::uint64_t next_clock_route = 0;
+  std::uint64_t features = 0;
+  std::array<std::uint8_t, kMaxLinkCount> link_ranks{};
   bool keeps_existing_certificate = false;  ///< See `DirectoryClient::keep_existing_record`.
 
   /// Returns null if `server` is not a home server.
@@ -88,6 +91,8 @@ class LinkBindings {
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(ServerId server) const {
     return find_relay_address(server, family_);
   }
+  /// Returns the address of the home relay `server` in the family of the link's binding there.
+  [[nodiscard]] std::optional<SocketAddress> find_binding_address(ServerId server);
 
  private:
   struct Slot {

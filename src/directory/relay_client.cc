@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "crypto/hop_authentication.h"
 #include "crypto/relay_authentication.h"
 
 namespace roamlink {
@@ -21,10 +22,11 @@ constexpr std::size_t kMaxProofRequestCookieCount = 1024;
 
 }  // namespace
 
-RelayClient::RelayClient(DirectoryContext& context)
+RelayClient::RelayClient(DirectoryContext& context, std::uint64_t features)
     : context_(context),
       proof_request_cookies_(context.get_cache(), "proof-request-cookies",
                              kMaxProofRequestCookieCount) {
+  pool_.features = features;
   pool_.next_sequence = generate_random<std::uint16_t>(context.get_random());
   handle_pool_map_change(kDistantPast);
 }
@@ -225,6 +227,26 @@ bool RelayClient::send_message(LinkId link, ServerId server, TrafficClass traffi
 std::optional<SocketAddress> RelayClient::find_relay_address(LinkId link, ServerId server) const {
   const LinkBindings* bindings = find_link(link);
   return bindings != nullptr ? bindings->find_relay_address(server) : std::nullopt;
+}
+
+const SymmetricKey* RelayClient::find_hop_key(ServerId server) {
+  const HomeRelay* relay = pool_.find_relay(server);
+  return relay != nullptr ? relay->routes.find_hop_key() : nullptr;
+}
+
+void RelayClient::send_link_report(LinkId link, LinkId sending_link, ServerId server,
+                                   LinkReport report) {
+  const SymmetricKey* key = find_hop_key(server);
+  LinkBindings* bindings = find_link(sending_link);
+  if (key == nullptr || bindings == nullptr) return;
+  const std::optional<SocketAddress> relay = bindings->find_binding_address(server);
+  if (!relay) return;
+  report.binding = make_binding_id(context_.get_identity().device_id, link);
+  report.bind_sequence = pool_.next_sequence - 1;
+  report.is_from_other_source = sending_link != link;
+  DatagramBuffer buffer;
+  context_.get_sink().send_datagram({sending_link, *relay}, TrafficClass::kFeedback,
+                                    seal_link_report(report, *key, buffer));
 }
 
 bool RelayClient::handle_datagram(const Route& route, ByteView datagram, TimePoint now) {

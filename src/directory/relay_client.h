@@ -13,7 +13,7 @@ namespace roamlink {
 class RelayClient {
  public:
   /// `context` must outlive the client.
-  explicit RelayClient(DirectoryContext& context);
+  RelayClient(DirectoryContext& context, std::uint64_t features);
 
   /// Nothing is sent before this call.
   void set_pool_keys(const PoolKeys& keys, TimePoint now);
@@ -30,6 +30,9 @@ class RelayClient {
 
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
+  void set_link_rank(LinkId link, std::uint8_t rank) {
+    pool_.link_ranks.at(to_underlying(link)) = rank;
+  }
   /// Sends the periodic proofs of all links.
   void send_burst(TimePoint now);
   /// Returns the longest interval between bursts that keeps the NAT mappings of every link.
@@ -53,6 +56,8 @@ class RelayClient {
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  [[nodiscard]] const SymmetricKey* find_hop_key(ServerId server);
+  void send_link_report(LinkId link, LinkId sending_link, ServerId server, LinkReport report);
 
   /// Processes a datagram of DatagramProtocol::kRelay. Returns whether it was an authentic
   /// message about a binding of this device.

@@ -1,6 +1,7 @@
 #include "directory/route_registration.h"
 
 #include "base/random.h"
+#include "crypto/hop_authentication.h"
 
 namespace roamlink {
 
@@ -42,6 +43,7 @@ bool RouteRegistration::start_update(const SymmetricKey& binding_key, RandomSour
   if (!key_) {
     new_table = generate_random<RouteTableId>(random);
     key_ = derive_route_table_key(binding_key, *new_table);
+    hop_key_ = derive_hop_key(*key_);
   }
   SealedRouteUpdate sealed = seal_route_update(*key_, new_table, update);
   unacknowledged_update_ = std::move(sealed.sealed);

@@ -32,6 +32,8 @@ class RouteRegistration {
   void sign_request(BindRequest& request) const;
   /// Changes with the key. A link covers every route once it was proven at the newest revision.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+  /// Returns the key of trailers and link reports, or null without a table.
+  [[nodiscard]] const SymmetricKey* find_hop_key() const { return key_ ? &hop_key_ : nullptr; }
   /// Returns whether a route waits for the next update. A removal can wait for the next burst.
   [[nodiscard]] bool has_pending_addition() const { return has_pending_addition_; }
 
@@ -39,6 +41,7 @@ class RouteRegistration {
   const RouteMap* routes_;
   absl::btree_set<ConnectionId> changed_connections_;
   std::optional<SymmetricKey> key_;  ///< After the last update; absent without a table.
+  SymmetricKey hop_key_{};
   Bytes unacknowledged_update_;
   std::uint32_t revision_ = 0;
   bool has_pending_addition_ = false;

@@ -2,10 +2,19 @@
 
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "call/frame_packet.h"
 #include "call/shared_packet_opener.h"
 #include "crypto/relay_authentication.h"
 
 namespace roamlink {
+namespace {
+
+std::size_t get_min_packet_size(const PacketHeader& header) {
+  return header.is_frame_packet ? kFramePacketOverhead
+                                : get_packet_header_size(header.space) + kAeadTagSize;
+}
+
+}  // namespace
 
 void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView datagram,
                                          TimePoint now) {
@@ -16,6 +25,10 @@ void DatagramDispatcher::handle_datagram(const Route& route, MutableByteView dat
   }
   DirectoryClient& directory = context_.paths.directory;
   const Source source{route, directory.find_relay(route.remote)};
+  if (source.relay) {
+    datagram = context_.paths.links.handle_relay_datagram(route, *source.relay, datagram, now);
+    if (datagram.empty()) return;
+  }
   switch (classify_datagram(datagram.front())) {
     case DatagramProtocol::kConnection:
       return handle_packet(source, datagram, now);
@@ -110,7 +123,7 @@ void DatagramDispatcher::handle_reset(const StatelessReset& reset, TimePoint now
 void DatagramDispatcher::handle_packet(const Source& source, MutableByteView packet,
                                        TimePoint now) {
   const std::optional<PacketHeader> header = decode_packet_header(packet);
-  if (!header || packet.size() < get_packet_header_size(header->space) + kAeadTagSize) {
+  if (!header || packet.size() < get_min_packet_size(*header)) {
     ++context_.drops.malformed_count;
     return;
   }
@@ -129,14 +142,17 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
   }
   DatagramBuffer buffer;
   tl::expected<OpenedPacket, OpenError> opened = tl::unexpected(OpenError::kUnauthenticated);
-  if (protector != nullptr && !header->is_shared) {
+  if (protector != nullptr && !header->is_shared && !header->is_frame_packet) {
     opened = protector->open_packet(*header, packet, now);
   } else if (protector != nullptr && connection != nullptr) {
-    opened = open_shared_packet(*header, packet, connection->get_calls(), *protector, buffer, now);
+    const CallTable& calls = connection->get_calls();
+    opened = header->is_shared ? open_shared_packet(*header, packet, calls, *protector, buffer, now)
+                               : open_frame_packet(*header, packet, calls, *protector, buffer, now);
   }
   if (!opened) {
     const bool is_replay = opened.error() == OpenError::kReplayed;
-    // A relay copies an addressed packet to every link, which is no replay.
+    // A relay copies a packet with a trailer, or an addressed one, to several links: no replay.
+    if (is_replay && source.relay && context_.paths.links.accept_trailer(*header, now)) return;
     if (is_replay && source.claimed_sender)
       return context_.paths.links.record_reception(source.route.link, now);
     ++(is_replay ? context_.drops.replayed_count : context_.drops.unauthenticated_count);
@@ -145,6 +161,7 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
   if (connection == nullptr) connection = confirm_handshake(header->connection_id, now);
   if (connection == nullptr) return context_.paths.directory.remove_route(header->connection_id);
   context_.paths.links.record_reception(source.route.link, now);
+  if (source.relay) context_.paths.links.accept_trailer(*header, now);
   // Transfers ask for an advance themselves, when a packet changes a path.
   if (header->space == PacketSpace::kRealtime) context_.table.request_advance(*connection);
   const auto direct_source = source.relay ? std::nullopt : std::optional(source.route.remote);

@@ -1,0 +1,262 @@
+#include "call_core_v2/link_monitor.h"
+
+#include <algorithm>
+
+namespace roamlink::v2 {
+namespace {
+
+// Assumed until a server has answered.
+constexpr Duration kInitialBaseDelay = 40ms;
+// What is known of a relay is dropped after this long without use.
+constexpr Duration kRelayStateLifetime = 60s;
+// A report does not say when a flow's previous packets were sent.
+constexpr Duration kAssumedPacketInterval = 20ms;
+// A larger rise of the least RTT is a new route.
+constexpr Duration kRouteChangeRtt = 4ms;
+// For the timers of the sender's application and of the relay.
+constexpr Duration kTimerMargin = 4ms;
+// A sleeping radio needs this long to send its first packet.
+constexpr Duration kVerificationMargin = 250ms;
+
+// One lost packet causes no request, because the next one arrives within this time.
+constexpr Duration kFirstPollDelay = 40ms;
+// Between two requests on a link on which nothing has arrived since a timeout.
+constexpr Duration kOnlyLinkPollInterval = 200ms;
+constexpr Duration kSpareLinkPollInterval = 1s;
+// This long after the last timeout, the periodic proofs suffice.
+constexpr Duration kPollDuration = 10s;
+
+// The costs of a link, besides its delay.
+constexpr Duration kCellularCost = 5ms;
+constexpr Duration kMeteredCost = 30ms;
+constexpr Duration kShortageCost = 40ms;
+// A link that loses 10% costs as much as a shortage.
+constexpr Duration kFullLossCost = 400ms;
+
+/// Returns how much later than announced a packet may arrive: the jitter of two links.
+Duration get_overdue_margin(const LinkLimit& downlink) {
+  return 2 * downlink.threshold + kTimerMargin;
+}
+
+}  // namespace
+
+void LinkMonitor::record_reception(TimePoint now) {
+  health_.record_reception(now);
+  evidence_time_ = now - get_base_delay();
+  poll_time_ = kNever;
+}
+
+void LinkMonitor::record_timeout(TimePoint send_time) {
+  const TimePoint answer_time = send_time + get_base_delay();
+  if (answer_time >= evidence_time_) record_missing_packet(answer_time);
+}
+
+void LinkMonitor::record_missing_packet(TimePoint send_time) {
+  health_.record_timeout(send_time);
+  poll_time_ = std::min(poll_time_,
+                        std::max(send_time + get_base_delay() + kFirstPollDelay, next_poll_time_));
+  poll_end_time_ = send_time + kPollDuration;
+}
+
+LinkMonitor::Uplink& LinkMonitor::ensure_uplink(ServerId relay, TimePoint now) {
+  const auto uplink = std::ranges::find(uplinks_, relay, &Uplink::relay);
+  if (uplink != uplinks_.end()) return *uplink;
+  std::erase_if(uplinks_,
+                [now](const Uplink& each) { return now - each.report_time > kRelayStateLifetime; });
+  return uplinks_.emplace_back(Uplink{.relay = relay});
+}
+
+RelayStream& LinkMonitor::ensure_stream(ServerId relay, TimePoint now) {
+  auto* stream = std::ranges::find(streams_, relay, &RelayStream::get_relay);
+  if (stream != streams_.end()) return *stream;
+  stream = std::ranges::find_if(streams_, [now](const RelayStream& each) {
+    return now - each.get_arrival_time() > kRelayStateLifetime;
+  });
+  return stream == streams_.end() ? streams_.emplace_back(relay) : *stream = RelayStream(relay);
+}
+
+void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, bool has_voice,
+                                     std::size_t sent_count, std::size_t received_count,
+                                     TimePoint now) {
+  const TimePoint send_time = expand_hop_time(report.echo, now);
+  Uplink& uplink = ensure_uplink(relay, now);
+  uplink.report_time = now;
+  uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
+
+  const Duration extra_delay =
+      uplink.baseline.add_sample(report.echo, report.arrival, uplink_.get_limit(now), now);
+  for (std::size_t age = report.transit_differences.size(); age > 0; --age) {
+    const std::optional<Duration>& difference = report.transit_differences.at(age - 1);
+    if (!difference || age >= received_count) continue;
+    add_uplink_sample(send_time - static_cast<int>(age) * kAssumedPacketInterval,
+                      std::max(extra_delay + *difference, Duration{}), has_voice, now);
+  }
+  add_uplink_sample(send_time, extra_delay, has_voice, now);
+  uplink_.record_delivery(sent_count, received_count, now);
+}
+
+void LinkMonitor::add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice,
+                                    TimePoint now) {
+  if (uplink_.add_sample({send_time, now, extra_delay, has_voice})) feedback_.decrease_time = now;
+  if (extra_delay <= uplink_.get_limit(now).threshold)
+    feedback_.timely_time = std::max(feedback_.timely_time, send_time);
+}
+
+void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
+                                 RelayStream::Content content, TimePoint now) {
+  const bool has_voice = content == RelayStream::Content::kVoice;
+  const LinkLimit limit = downlink_.get_limit(now);
+  RelayStream& stream = ensure_stream(relay, now);
+  const RelayStream::Arrival arrival = stream.handle_trailer(trailer, content, limit, now);
+  evidence_time_ -= arrival.extra_delay;
+  downlink_.record_delivery(arrival.sent_count, 1, now);
+  if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
+    request_reports(now);
+  if (!has_voice) return;
+  const bool expects_next = role_ == LinkRole::kPreferred && trailer.fields.interval > Duration{};
+  stream.set_overdue_time(expects_next ? now + trailer.fields.interval + get_overdue_margin(limit)
+                                       : kNever);
+}
+
+void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
+  is_responsive_ = reachability.is_responsive;
+  const std::optional<Duration> previous_rtt = home_rtt_;
+  home_rtt_ = reachability.server_rtt ? std::optional(reachability.min_server_rtt) : std::nullopt;
+  if (!previous_rtt || (home_rtt_ && *home_rtt_ <= *previous_rtt + kRouteChangeRtt)) return;
+  uplinks_.clear();
+  for (RelayStream& stream : streams_) stream.restart_baseline();
+}
+
+void LinkMonitor::handle_move(bool has_calls, TimePoint now) {
+  move_time_ = now;
+  if (!has_calls) return;
+  uplink_.restart_level(now);
+  downlink_.restart_level(now);
+  request_reports(now);
+}
+
+void LinkMonitor::record_file_bytes(std::size_t size, TimePoint now) {
+  uplink_.record_file_bytes(size, now);
+}
+
+void LinkMonitor::set_role(LinkRole role, bool takes_copies) {
+  role_ = role;
+  takes_copies_ = takes_copies;
+}
+
+void LinkMonitor::expect_packet(TimePoint send_time) {
+  if (evidence_time_ < send_time - kAssumedPacketInterval)
+    record_missing_packet(send_time - kTimerMargin);
+}
+
+void LinkMonitor::request_verification(TimePoint now) {
+  if (!home_rtt_) return;
+  proof_need_ = std::max(proof_need_, ProofNeed::kOneRelay);
+  health_.record_timeout(now + kVerificationMargin);
+}
+
+void LinkMonitor::request_reports(TimePoint now) {
+  for (RelayStream& stream : streams_) stream.request_report(now);
+}
+
+void LinkMonitor::advance(TimePoint other_send_time, TimePoint now) {
+  const LinkLimit limit = downlink_.get_limit(now);
+  for (RelayStream& stream : streams_) {
+    const TimePoint overdue_time = stream.get_overdue_time();
+    if (!stream.poll_overdue(now)) continue;
+    const TimePoint send_time = overdue_time - get_overdue_margin(limit) - get_base_delay();
+    // A copy of the missing packet on another link shows only one loss.
+    if (evidence_time_ < send_time) record_missing_packet(send_time + kAssumedPacketInterval / 2);
+  }
+  const Duration max_delay = get_base_delay() + limit.queue_delay + get_overdue_margin(limit);
+  if (health_.advance({other_send_time, max_delay, is_responsive_}, now) && is_responsive_)
+    proof_need_ = ProofNeed::kAllRelays;
+}
+
+std::optional<DueReport> LinkMonitor::poll_report(TimePoint now) {
+  for (RelayStream& stream : streams_) {
+    if (std::optional<DueReport> report = stream.poll_report(now)) return report;
+  }
+  return std::nullopt;
+}
+
+ProofNeed LinkMonitor::poll_proof_need(bool is_only_link, TimePoint now) {
+  if (now >= poll_time_) {
+    // No other link can show the failure of an only link, so its second request has timeouts.
+    const bool is_repeated = now < next_poll_time_ + kOnlyLinkPollInterval;
+    proof_need_ =
+        std::max(proof_need_, is_only_link && is_repeated && is_responsive_ ? ProofNeed::kAllRelays
+                                                                            : ProofNeed::kOneRelay);
+    next_poll_time_ = now + (is_only_link ? kOnlyLinkPollInterval : kSpareLinkPollInterval);
+    poll_time_ = next_poll_time_ < poll_end_time_ ? next_poll_time_ : kNever;
+  }
+  return std::exchange(proof_need_, ProofNeed::kNone);
+}
+
+TimePoint LinkMonitor::get_next_timeout() const {
+  TimePoint timeout = std::min(health_.get_next_timeout(), poll_time_);
+  for (const RelayStream& stream : streams_) timeout = std::min(timeout, stream.get_overdue_time());
+  return timeout;
+}
+
+TimePoint LinkMonitor::get_report_time() const {
+  TimePoint time = kNever;
+  for (const RelayStream& stream : streams_) time = std::min(time, stream.get_report_time());
+  return time;
+}
+
+bool LinkMonitor::has_active_stream(ServerId relay, TimePoint now) const {
+  const auto* stream = std::ranges::find(streams_, relay, &RelayStream::get_relay);
+  return stream != streams_.end() && stream->is_active(now);
+}
+
+bool LinkMonitor::is_uplink_congested(TimePoint now) const {
+  return uplink_.get_limit(now).is_congested;
+}
+
+LinkFeedback LinkMonitor::get_feedback(TimePoint now) const {
+  LinkFeedback feedback = feedback_;
+  feedback.loss_ratio =
+      std::max(uplink_.get_limit(now).loss_ratio, downlink_.get_limit(now).loss_ratio);
+  return feedback;
+}
+
+Duration LinkMonitor::get_base_delay() const {
+  return home_rtt_ ? *home_rtt_ / 2 : kInitialBaseDelay;
+}
+
+Duration LinkMonitor::get_base_rtt(ServerId relay) const {
+  const auto uplink = std::ranges::find(uplinks_, relay, &Uplink::relay);
+  if (uplink != uplinks_.end()) return uplink->min_rtt;
+  const auto& bindings = link_.candidates.bindings;
+  const auto* binding = std::ranges::find(bindings, relay, &RelayBinding::server);
+  return 2 * (get_base_delay() + (binding != bindings.end() ? binding->extra_delay : Duration{}));
+}
+
+Duration LinkMonitor::compute_cost(const LinkSnapshot& snapshot, TimePoint now) const {
+  const LinkLimit& up = snapshot.uplink;
+  const LinkLimit& down = snapshot.downlink;
+  Duration cost = snapshot.base_delay + std::max(up.queue_delay, down.queue_delay) +
+                  std::max(up.jitter, down.jitter) + std::max(up.stall_delay, down.stall_delay) +
+                  health_.get_penalty(now);
+  if (link_.config.kind == LinkKind::kCellular) cost += kCellularCost;
+  if (link_.config.is_metered) cost += kMeteredCost;
+  if (std::min(up.level, down.level) < 0) cost += kShortageCost;
+  return cost + std::chrono::duration_cast<Duration>(kFullLossCost *
+                                                     std::max(up.loss_ratio, down.loss_ratio));
+}
+
+LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
+  LinkSnapshot snapshot{.id = link_.get_id(),
+                        .state = health_.get_state(),
+                        .role = role_,
+                        .uplink = uplink_.get_limit(now),
+                        .downlink = downlink_.get_limit(now),
+                        .base_delay = get_base_delay(),
+                        .takes_copies = takes_copies_,
+                        .move_time = move_time_};
+  snapshot.cost = compute_cost(snapshot, now);
+  return snapshot;
+}
+
+}  // namespace roamlink::v2

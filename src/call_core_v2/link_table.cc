@@ -1,0 +1,229 @@
+#include "call_core_v2/link_table.h"
+
+#include <algorithm>
+
+#include "call_core/link_description.h"
+#include "call_core_v2/link_ranking.h"
+#include "crypto/hop_authentication.h"
+
+namespace roamlink::v2 {
+namespace {
+
+// A frame may be submitted between two advances, so a snapshot with a measured queue is renewed.
+constexpr Duration kMaxSnapshotAge = 200ms;
+
+}  // namespace
+
+const LinkSnapshot* LinkTable::find_snapshot(LinkId link) const {
+  const auto snapshot = std::ranges::find(snapshots_, link, &LinkSnapshot::id);
+  return snapshot == snapshots_.end() ? nullptr : &*snapshot;
+}
+
+DownlinkStatus LinkTable::get_downlink_status() const {
+  if (snapshots_.empty()) return {};
+  const LinkSnapshot& preferred = snapshots_.front();
+  return {.level = preferred.downlink.level,
+          .queue_delay = preferred.downlink.queue_delay,
+          .base_delay = preferred.base_delay,
+          .is_congested = preferred.downlink.is_congested,
+          .has_copy_standby = selection_.has_copy_standby};
+}
+
+void LinkTable::remove_source(PacketSource& source) {
+  for (MonitoredLink* link : links_) link->egress.remove_source(source);
+}
+
+void LinkTable::add_link(LinkId id, const LinkConfig& config, bool has_sessions, TimePoint now) {
+  // A new link often replaces one that has failed silently.
+  for (MonitoredLink* link : links_) {
+    if (!is_gateway_link(link->get_id())) link->monitor.request_verification(now);
+  }
+  std::unique_ptr<MonitoredLink>& slot = slots_.at(to_underlying(id));
+  slot = std::make_unique<MonitoredLink>(id, config, sink_);
+  links_.insert(links_.begin(), slot.get());
+  local_links_.insert(local_links_.begin(), slot.get());
+  // The budgets start full.
+  slot->egress.set_connection_count(connection_count_, kDistantPast);
+  if (has_sessions) handle_move(id, now);
+  // The first bind requests carry this rank. Until they are answered, the ranking prefers others.
+  context_.directory.set_link_rank(
+      id, to_underlying(links_.size() > 1 ? LinkRole::kStandby : LinkRole::kPreferred));
+  context_.directory.add_link(id, config, now);
+  update_ranking(now);
+}
+
+void LinkTable::update_link(LinkId id, const LinkConfig& config, TimePoint now) {
+  MonitoredLink& link = *find_link(id);
+  link.config = config;
+  context_.directory.add_link(id, config, now);
+  link.monitor.request_verification(now);
+}
+
+void LinkTable::remove_link(LinkId id, TimePoint now) {
+  std::erase(links_, find_link(id));
+  std::erase(local_links_, find_link(id));
+  slots_.at(to_underlying(id)).reset();
+  context_.directory.remove_link(id, now);
+  update_ranking(now);
+}
+
+void LinkTable::set_connection_count(std::size_t connection_count, TimePoint now) {
+  connection_count_ = connection_count;
+  for (MonitoredLink* link : links_) link->egress.set_connection_count(connection_count, now);
+}
+
+void LinkTable::record_reception(LinkId id, TimePoint now) {
+  MonitoredLink& link = *find_link(id);
+  link.receive_time = now;
+  link.monitor.record_reception(context_.input_clock.get_arrival_time(now));
+}
+
+void LinkTable::handle_flow_report(LinkId link, ServerId relay, ByteView datagram, TimePoint now) {
+  const SymmetricKey* key = context_.directory.find_forwarding_key();
+  const std::optional<FlowReport> report =
+      key != nullptr ? open_flow_report(datagram, *key, now) : std::nullopt;
+  FlowObserver* observer = report ? hops_.find_observer(report->hop, link, relay) : nullptr;
+  if (observer == nullptr) return;
+  record_reception(link, now);
+  failures_.record_answer(relay);
+  observer->handle_flow_report(*report, now);
+}
+
+void LinkTable::handle_trailer(LinkId id, ServerId relay, const HopTrailer& trailer,
+                               RelayStream::Content content, TimePoint now) {
+  const TimePoint arrival_time = context_.input_clock.get_arrival_time(now);
+  LinkMonitor& monitor = get_monitor(id);
+  LinkMonitor& preferred = get_monitor(selection_.preferred_link);
+  // A relay starts voice on two links. If the preferred link has failed in the silence, this shows
+  // it before a report makes the relay use that link alone.
+  const bool is_start = content == RelayStream::Content::kVoice && &monitor != &preferred &&
+                        !monitor.has_active_stream(relay, arrival_time);
+  record_reception(id, now);
+  monitor.handle_trailer(relay, trailer, content, arrival_time);
+  if (is_start && !preferred.has_active_stream(relay, arrival_time))
+    preferred.expect_packet(monitor.get_evidence_time());
+}
+
+void LinkTable::update_ranking(TimePoint now) {
+  absl::InlinedVector<RankedLink, 4> ranking;
+  for (MonitoredLink* link : links_) {
+    const LinkReachability& reachability = context_.directory.get_reachability(link->get_id());
+    ranking.push_back({.snapshot = link->monitor.get_snapshot(now),
+                       .has_bindings = !reachability.bindings.empty() &&
+                                       !is_unrouted_bridge(link->config, reachability),
+                       .has_reached_pool = link->monitor.has_reached_pool(),
+                       .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
+                       .is_metered = link->config.is_metered});
+  }
+  rank_links(ranking, incumbent_);
+
+  snapshots_.clear();
+  snapshot_expiry_time_ = kNever;
+  Selection selection;
+  for (const RankedLink& link : ranking) {
+    const LinkSnapshot& snapshot = snapshots_.emplace_back(link.snapshot);
+    get_monitor(snapshot.id).set_role(snapshot.role, snapshot.takes_copies);
+    context_.directory.set_link_rank(snapshot.id, to_underlying(snapshot.role));
+    if (snapshot.role == LinkRole::kPreferred) selection.preferred_link = snapshot.id;
+    if (snapshot.role <= LinkRole::kStandby) selection.standby_link = snapshot.id;
+    selection.has_copy_standby |= snapshot.takes_copies;
+    if (snapshot.uplink.is_fresh || snapshot.downlink.is_fresh)
+      snapshot_expiry_time_ = now + kMaxSnapshotAge;
+  }
+  if (std::exchange(selection_, selection) != selection) {
+    for (MonitoredLink* link : links_) {
+      if (link->monitor.get_health().get_state() == LinkState::kUp)
+        link->monitor.request_reports(now);
+    }
+  }
+  update_incumbent(now);
+}
+
+void LinkTable::update_incumbent(TimePoint now) {
+  if (snapshots_.empty() || incumbent_ == selection_.preferred_link) return;
+  const MonitoredLink* incumbent = incumbent_ ? find_link(*incumbent_) : nullptr;
+  const LinkHealth* health = incumbent != nullptr ? &incumbent->monitor.get_health() : nullptr;
+  if (health != nullptr && health->get_state() != LinkState::kUp && !health->has_failed()) return;
+  const bool is_failover = incumbent_ && (health == nullptr || health->has_failed());
+  incumbent_ = selection_.preferred_link;
+  if (!is_failover) return;
+  handle_move(*incumbent_, now);
+  snapshots_.front() = get_monitor(*incumbent_).get_snapshot(now);
+}
+
+bool LinkTable::holds_reports(const MonitoredLink& link) const {
+  return link.get_id() != selection_.preferred_link &&
+         find_link(selection_.preferred_link)->monitor.get_health().awaits_packet();
+}
+
+std::optional<LinkId> LinkTable::find_other_link(LinkId id) const {
+  const LinkId other =
+      id == selection_.preferred_link ? selection_.standby_link : selection_.preferred_link;
+  if (other == id || find_link(other)->monitor.get_health().get_state() == LinkState::kDown)
+    return std::nullopt;
+  return other;
+}
+
+void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
+  const LinkId id = link.get_id();
+  while (const std::optional<DueReport> due = link.monitor.poll_report(now)) {
+    const LinkReport report{.echo = due->echo,
+                            .echo_age = due->echo_age,
+                            .status = get_downlink_status(),
+                            .preferred_link = selection_.preferred_link,
+                            .standby_link = selection_.standby_link,
+                            .is_overdue = due->is_overdue};
+    const std::optional<LinkId> other = due->uses_other_link ? find_other_link(id) : std::nullopt;
+    if (other) context_.directory.send_link_report(id, *other, due->relay, report);
+    if (due->uses_own_link || !other)
+      context_.directory.send_link_report(id, id, due->relay, report);
+  }
+}
+
+void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
+  const std::optional<LinkId> other = find_other_link(link.get_id());
+  const bool is_only_link = !other || find_link(*other)->monitor.get_health().has_timeout();
+  switch (link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now))) {
+    case ProofNeed::kNone:
+      return;
+    case ProofNeed::kOneRelay:
+      return context_.directory.poll_relay(link.get_id(), now);
+    case ProofNeed::kAllRelays:
+      return context_.directory.refresh_bindings(link.get_id(), now);
+  }
+}
+
+void LinkTable::advance(bool has_calls, TimePoint now) {
+  has_calls_ = has_calls;
+  advance_time_ = now;
+  for (MonitoredLink* link : links_) {
+    TimePoint other_send_time = kDistantPast;
+    for (const MonitoredLink* other : links_) {
+      // A link without servers hears other peers, at other times.
+      if (other != link && other->monitor.has_reached_pool())
+        other_send_time = std::max(other_send_time, other->monitor.get_evidence_time());
+    }
+    link->monitor.handle_reachability(context_.directory.get_reachability(link->get_id()));
+    link->monitor.advance(other_send_time, context_.input_clock.get_time(now));
+  }
+  update_ranking(now);
+  for (MonitoredLink* link : links_) {
+    if (!holds_reports(*link)) send_reports(*link, now);
+    send_proofs(*link, now);
+  }
+}
+
+void LinkTable::flush_packets(TimePoint now) {
+  for (const LinkSnapshot& snapshot : snapshots_) get_egress(snapshot.id).flush_packets(now);
+}
+
+TimePoint LinkTable::get_next_timeout() const {
+  TimePoint timeout = snapshot_expiry_time_;
+  for (const MonitoredLink* link : links_) {
+    timeout = std::min({timeout, link->monitor.get_next_timeout(), link->egress.get_next_timeout(),
+                        holds_reports(*link) ? kNever : link->monitor.get_report_time()});
+  }
+  return timeout;
+}
+
+}  // namespace roamlink::v2

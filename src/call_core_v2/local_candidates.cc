@@ -1,0 +1,38 @@
+#include "call_core_v2/local_candidates.h"
+
+#include <algorithm>
+
+#include "call_core/link_description.h"
+
+namespace roamlink::v2 {
+
+CandidateChange LocalCandidates::update_set(LinkTable& links, const DirectoryClient& directory,
+                                            TimePoint now) {
+  const auto is_down = [&](const LocalLink* link) {
+    return links.get_monitor(link->get_id()).get_health().get_state() == LinkState::kDown;
+  };
+  is_stale_ |= std::ranges::any_of(
+      links.get_links(), [&](const LocalLink* link) { return link->is_silent() != is_down(link); });
+  if (!std::exchange(is_stale_, false)) return CandidateChange::kNone;
+
+  CandidateChange change = links.get_links().size() == set_.links.size()
+                               ? CandidateChange::kNone
+                               : CandidateChange::kRemoval;
+  set_.links.clear();
+  for (const LocalLink* link : links.get_links()) {
+    const LinkId id = link->get_id();
+    const LinkReachability& reachability = directory.get_reachability(id);
+    LinkCandidates candidates = describe_link(*link, reachability, is_down(link));
+    change = std::max(change, classify_change(link->candidates, candidates));
+    rebind_time_ = std::max(rebind_time_, reachability.rebind_time);
+    if (link->is_silent() && !candidates.is_silent) return_times_.at(to_underlying(id)) = now;
+    // A NAT often changes the mappings of all its phones, whose recoveries then share the link.
+    if (is_nat_rebind(link->candidates, candidates)) links.handle_move(id, now);
+    set_.links.push_back(candidates);
+    links.find_link(id)->candidates = std::move(candidates);
+  }
+  if (change != CandidateChange::kNone) encoded_set_ = encode_next_version(set_);
+  return change;
+}
+
+}  // namespace roamlink::v2

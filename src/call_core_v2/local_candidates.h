@@ -1,0 +1,33 @@
+#pragma once
+
+#include "call_core_v2/link_table.h"
+
+namespace roamlink::v2 {
+
+/// The candidate set that describes the links of a LinkTable.
+class LocalCandidates {
+ public:
+  /// Notes that a link was added, changed or removed, or that its reachability has changed.
+  void mark_stale() { is_stale_ = true; }
+  /// Describes the links again if they may have changed, and returns how the set has changed.
+  [[nodiscard]] CandidateChange update_set(LinkTable& links, const DirectoryClient& directory,
+                                           TimePoint now);
+
+  [[nodiscard]] const CandidateSet& get_set() const { return set_; }
+  [[nodiscard]] ByteView get_encoded_set() const { return encoded_set_; }
+  /// Returns when a relay was last found to have lost a binding, or `kDistantPast`.
+  [[nodiscard]] TimePoint get_rebind_time() const { return rebind_time_; }
+  /// Returns when the link `id` was last heard after being down, or `kDistantPast`.
+  [[nodiscard]] TimePoint get_return_time(LinkId id) const {
+    return return_times_.at(to_underlying(id)).value_or(kDistantPast);
+  }
+
+ private:
+  CandidateSet set_;
+  Bytes encoded_set_ = encode_candidate_set({});
+  bool is_stale_ = false;
+  TimePoint rebind_time_ = kDistantPast;
+  std::array<std::optional<TimePoint>, kMaxLinkCount> return_times_;
+};
+
+}  // namespace roamlink::v2
