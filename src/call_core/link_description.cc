@@ -20,7 +20,8 @@ bool is_unrouted_bridge(const LinkConfig& config, const LinkReachability& reacha
   return config.kind == LinkKind::kWired && !reachability.server_rtt;
 }
 
-LinkCandidates describe_link(const LocalLink& link, const LinkReachability& reachability, bool is_silent) {
+LinkCandidates describe_link(const LocalLink& link, const LinkReachability& reachability,
+                             bool is_silent) {
   LinkCandidates candidates{.id = link.get_id(),
                             .kind = link.config.kind,
                             .is_metered = link.config.is_metered,

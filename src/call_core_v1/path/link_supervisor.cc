@@ -137,7 +137,8 @@ LinkCandidates LinkSupervisor::describe_link(const SupervisedLink& link, TimePoi
   const bool stays_silent = link.is_silent() && link.receive_time < link.probe_time;
   const bool is_unheard =
       !reachability.is_responsive && now - link.receive_time >= kPeerEvidenceDuration;
-  return roamlink::describe_link(link, reachability, stays_silent || is_unheard || now >= link.probe_timeout);
+  return roamlink::describe_link(link, reachability,
+                                 stays_silent || is_unheard || now >= link.probe_timeout);
 }
 
 CandidateChange LinkSupervisor::update_candidates(SupervisedLink& link, TimePoint now) {
