@@ -167,7 +167,7 @@ std::optional<LinkId> LinkTable::find_other_link(LinkId id) const {
 void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
   const LinkId id = link.get_id();
   while (const std::optional<DueReport> due = link.monitor.poll_report(now)) {
-    const LinkReport report{.echo = due->echo,
+    LinkReport report{.echo = due->echo,
                             .echo_age = due->echo_age,
                             .status = get_downlink_status(),
                             .preferred_link = selection_.preferred_link,
@@ -175,6 +175,8 @@ void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
                             .is_overdue = due->is_overdue};
     const std::optional<LinkId> other = due->uses_other_link ? find_other_link(id) : std::nullopt;
     if (other) context_.directory.send_link_report(id, *other, due->relay, report);
+    // The relay ignores a second report of the same age, and this one may show a new NAT mapping.
+    if (other) report.echo_age += 1ms;
     if (due->uses_own_link || !other)
       context_.directory.send_link_report(id, id, due->relay, report);
   }
