@@ -155,7 +155,8 @@ void FileChannel::add_option(const PathSnapshot& path, const LinkCandidates* rem
                .is_metered = config.is_metered || (remote != nullptr && remote->is_metered),
                .rtt = 2 * path.base_delay,
                .overhead_size = overhead_size,
-               .max_payload_size = std::min<std::size_t>(config.mtu, kMaxPacketSize) - overhead_size},
+               .max_payload_size =
+                   std::min<std::size_t>(config.mtu, kMaxPacketSize) - overhead_size},
       .cost = get_cost(path, id, now),
       .is_local = path.kind == PathKind::kLocal,
       .is_congested = path.is_congested};
@@ -203,9 +204,9 @@ std::optional<std::uint64_t> FileChannel::send_file_packet(PathId path, PacketSp
 void FileChannel::send_transfer_control(std::optional<PathId> path, ByteView payload,
                                         TimePoint now) {
   const auto send_on_path = [&](std::optional<PathId> id) {
-    return id && builder_.send_transfer_packet(get_base_id(*id), PacketSpace::kTransferControl,
-                                               payload, {}, now,
-                                               find_named_link(*id).value_or(LinkId{}));
+    return id &&
+           builder_.send_transfer_packet(get_base_id(*id), PacketSpace::kTransferControl, payload,
+                                         {}, now, find_named_link(*id).value_or(LinkId{}));
   };
   if (send_on_path(path)) return;
   const Options options = select_options(now);

@@ -168,11 +168,11 @@ void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
   const LinkId id = link.get_id();
   while (const std::optional<DueReport> due = link.monitor.poll_report(now)) {
     LinkReport report{.echo = due->echo,
-                            .echo_age = due->echo_age,
-                            .status = get_downlink_status(),
-                            .preferred_link = selection_.preferred_link,
-                            .standby_link = selection_.standby_link,
-                            .is_overdue = due->is_overdue};
+                      .echo_age = due->echo_age,
+                      .status = get_downlink_status(),
+                      .preferred_link = selection_.preferred_link,
+                      .standby_link = selection_.standby_link,
+                      .is_overdue = due->is_overdue};
     const std::optional<LinkId> other = due->uses_other_link ? find_other_link(id) : std::nullopt;
     if (other) context_.directory.send_link_report(id, *other, due->relay, report);
     // The relay ignores a second report of the same age, and this one may show a new NAT mapping.
