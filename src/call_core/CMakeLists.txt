@@ -6,5 +6,8 @@ endif()
 
 roamlink_add_module(call_core roamlink_call roamlink_directory)
 
+# A program's CALL_CORE property overrides the option.
+set(program_core $<TARGET_PROPERTY:CALL_CORE>)
 add_library(roamlink_selected_call_core INTERFACE)
-target_link_libraries(roamlink_selected_call_core INTERFACE roamlink_call_core_${ROAMLINK_CALL_CORE})
+target_link_libraries(roamlink_selected_call_core INTERFACE
+    roamlink_call_core_$<IF:$<BOOL:${program_core}>,${program_core},${ROAMLINK_CALL_CORE}>)

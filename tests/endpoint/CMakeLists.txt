@@ -1,1 +1,2 @@
 roamlink_add_test(endpoint roamlink_endpoint roamlink_registry roamlink_relay roamlink_virtual_storage)
+roamlink_add_v2_program(endpoint_v2_test endpoint_test)
