@@ -57,11 +57,11 @@ std::optional<DatagramOrigin> RelayTracker::match_output(ByteView payload, RunTi
 
 RelayTracker::Remainder RelayTracker::end_input(RunTime now) {
   Remainder remainder{std::exchange(requests_, {})};
-  if (remainder.dropped.size() == 1 &&
-      remainder.dropped[0].origin.hop_role == HopRole::kFlowPacket) {
-    const auto entry = origins_.find(remainder.dropped[0].packet_key);
-    if (entry != origins_.end() && entry->second.was_sent) return {.is_duplicate = true};
-  }
+  const auto was_sent = [this](const RelayedPacket& packet) {
+    const auto entry = origins_.find(packet.packet_key);
+    return entry != origins_.end() && entry->second.was_sent;
+  };
+  remainder.is_duplicate = std::erase_if(remainder.dropped, was_sent) > 0;
   for (const RelayedPacket& packet : remainder.dropped) store_origin(packet, now);
   return remainder;
 }

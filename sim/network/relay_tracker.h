@@ -13,7 +13,7 @@ class RelayTracker {
   /// The requests of one input that had no output.
   struct Remainder {
     std::vector<RelayedPacket> dropped;  ///< Or held.
-    bool is_duplicate = false;           ///< The relay had sent this flow packet before.
+    bool is_duplicate = false;           ///< The relay had sent a packet before, with a trailer.
   };
 
   /// Takes the datagram that the relay handles next. Returns how many packets it asks to forward.

@@ -49,7 +49,10 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   if (payload->refuses_frame_packets) builder_.set_allows_frame_packets(false);
   const std::optional<PathId> reverse_path =
       packet.header.is_frame_packet ? std::nullopt : paths_.handle_payload(packet, *payload, now);
-  if (payload->feedback) sender_.handle_feedback(*payload, now);
+  if (payload->feedback) {
+    sender_.handle_feedback(*payload, now);
+    builder_.handle_feedback(*payload, now);
+  }
   receiver_.handle_payload(packet, *payload, *send_time, reverse_path, now);
   if (reverse_path && !context_.input_clock.is_request_expired())
     reply_to_payload(*payload, *reverse_path, now);
@@ -175,6 +178,7 @@ void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
                                 : has_sessions() ? v2::Activity::kSilent
                                                  : v2::Activity::kIdle;
   paths_.set_activity(activity, get_min_deadline(), now);
+  paths_.set_prefers_fan_out(calls_.prefers_fan_out(now));
   paths_.advance(now);
   builder_.drop_expired_packets(now);
   sender_.send_frames(clock_.get_clock().get_peer_margin(), ignores_packing, now);

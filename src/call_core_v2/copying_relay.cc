@@ -21,13 +21,13 @@ std::optional<ServerId> CopyingRelay::select_relay(TimePoint now) {
                 [now](const auto& entry) { return now - entry.second > kRejectionDuration; });
   const auto& bindings = links_.find_link(link_)->candidates.bindings;
   if (bindings.empty()) return std::nullopt;
-  relay_ = std::ranges::min(bindings, {}, [&](const RelayBinding& binding) {
-             const auto rejection = rejection_times_.find(binding.server);
-             return std::tuple(
-                 links_.has_relay_failed(binding.server, now),
-                 rejection == rejection_times_.end() ? kDistantPast : rejection->second,
-                 binding.extra_delay);
-           }).server;
+  relay_ =
+      std::ranges::min(bindings, {}, [&](const RelayBinding& binding) {
+        const auto rejection = rejection_times_.find(binding.server);
+        return std::tuple(links_.has_relay_failed(binding.server, now),
+                          rejection == rejection_times_.end() ? kDistantPast : rejection->second,
+                          binding.extra_delay);
+      }).server;
   const std::optional<HopId> hop = links_.open_hop(link_, relay_, *this);
   if (!hop) return std::nullopt;
   flow_.emplace(*hop);
@@ -50,7 +50,8 @@ void CopyingRelay::send_probe(bool is_primary, TimePoint now) {
   const LinkSnapshot* link = links_.find_snapshot(link_);
   if (!flow_ || link == nullptr) return;
   const bool is_frequent = is_primary && !link->uplink.is_congested && !link->downlink.is_congested;
-  if (!is_request_due(is_frequent ? kPrimaryRequestInterval : kMaxRequestInterval, now - probe_time_))
+  if (!is_request_due(is_frequent ? kPrimaryRequestInterval : kMaxRequestInterval,
+                      now - probe_time_))
     return;
   DirectoryClient& directory = context_.directory;
   const std::optional<SocketAddress> address = directory.find_relay_address(link_, relay_);

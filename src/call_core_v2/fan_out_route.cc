@@ -13,6 +13,10 @@ constexpr Duration kRequestInterval = 55ms;
 constexpr Duration kFeedbackMargin = 80ms;
 constexpr Duration kAvoidanceDuration = 10s;
 
+Duration get_feedback_delay(const PathSnapshot& path) {
+  return 2 * (path.base_delay + path.queue_delay) + kFeedbackMargin;
+}
+
 }  // namespace
 
 ServerId FanOutRoute::select_first_relay(const PathSnapshot& path, ServerId copying_relay,
@@ -23,7 +27,7 @@ ServerId FanOutRoute::select_first_relay(const PathSnapshot& path, ServerId copy
       avoided_relay_ == copying_relay && now - avoidance_time_ < kAvoidanceDuration;
   const ServerId relay = is_avoided ? own_relay : copying_relay;
   if (!is_primary) return relay;
-  feedback_delay_ = 2 * (path.base_delay + path.queue_delay) + kFeedbackMargin;
+  feedback_delay_ = get_feedback_delay(path);
   const std::optional<ServerId> hop = relay == own_relay ? std::nullopt : std::optional(relay);
   if (std::exchange(first_relay_, hop) != hop) {
     change_time_ = now;
@@ -37,17 +41,18 @@ bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
   if (now - confirmation_time_ < kConfirmationLifetime || now - request_time_ < kRequestInterval)
     return false;
   request_time_ = now;
-  const Duration delay = 2 * (path.base_delay + path.queue_delay) + kFeedbackMargin;
-  feedback_deadline_ = std::min(feedback_deadline_, now + delay);
+  feedback_deadline_ = std::min(feedback_deadline_, now + get_feedback_delay(path));
   return true;
 }
 
-void FanOutRoute::handle_feedback(bool is_overdue, TimePoint now) {
-  if (!is_overdue) {
+void FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now) {
+  const Feedback& feedback = payload.feedback.value();
+  // Frames are overdue or late. Soon after a change, that concerns the earlier hop.
+  if (payload.is_urgent || feedback.packing_slack == Duration{}) {
+    if (now - change_time_ > feedback_delay_) avoid_hop(now);
+  } else if (!feedback.arrivals.empty()) {
     confirmation_time_ = now;
     feedback_deadline_ = kNever;
-  } else if (now - change_time_ > feedback_delay_) {  // Otherwise it concerns an earlier hop.
-    avoid_hop(now);
   }
 }
 

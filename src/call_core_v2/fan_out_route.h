@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "call_core_v2/path_types.h"
+#include "wire/realtime_payload.h"
 
 namespace roamlink::v2 {
 
@@ -16,8 +17,8 @@ class FanOutRoute {
                                             bool is_primary, TimePoint now);
   /// Returns whether the next packet must request feedback, and records that it does.
   [[nodiscard]] bool request_feedback(const PathSnapshot& path, TimePoint now);
-  /// Applies feedback that reports arrivals of frames, or that a frame `is_overdue`.
-  void handle_feedback(bool is_overdue, TimePoint now);
+  /// Precondition: `payload` has feedback.
+  void handle_feedback(const RealtimePayload& payload, TimePoint now);
 
  private:
   void avoid_hop(TimePoint now);

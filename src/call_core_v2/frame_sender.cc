@@ -89,6 +89,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
   }
   needs.deadline -= expected_margin_;
+  needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
   return needs;
 }
@@ -103,7 +104,9 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .min_frame_size = is_elastic ? get_frame_size(options.min_bitrate, interval) : frame_size,
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
           .reported_slack = get_connection_needs(now).reported_slack,
-          .is_emergency = options.priority == CallPriority::kEmergency};
+          .is_emergency = options.priority == CallPriority::kEmergency,
+          .prefers_fan_out = call.member && call.member->prefers_fan_out,
+          .sequence_offset = call.member ? call.member->sequence_offset : 0};
 }
 
 void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now) {

@@ -21,6 +21,8 @@ constexpr std::size_t kMaxEntrySize = 17 + kMaxTrailerSize;
 constexpr Duration kProbeSpacing = 20ms;
 constexpr int kMaxProbeBurst = 3;
 constexpr Duration kListenerCountLifetime = 1s;
+// More than the servers of one site differ by.
+constexpr Duration kMaxDetour = 15ms;
 
 }  // namespace
 
@@ -58,7 +60,8 @@ ByteView GroupSender::seal_packet(const MemberCall& member, const RealtimePayloa
   }
   const MutableByteView trailer =
       MutableByteView(own_buffer)
-          .subspan(kRealtimePrefixSize, own_writer.get_size() - kRealtimePrefixSize + kSharedTagSize);
+          .subspan(kRealtimePrefixSize,
+                   own_writer.get_size() - kRealtimePrefixSize + kSharedTagSize);
   const ByteView body = seal_frames(member, payload);
   const PacketProtector::SharedSlot slot = protector.reserve_shared_packet();
   seal_trailer({slot.key, slot.packet_number, member.cipher->group, member.cipher->key.epoch},
@@ -68,10 +71,16 @@ ByteView GroupSender::seal_packet(const MemberCall& member, const RealtimePayloa
   return writer.get_written();
 }
 
-std::optional<ServerId> GroupSender::select_relay(LinkId link, TimePoint now) {
+std::optional<ServerId> GroupSender::select_relay(LinkId link, ServerId listener_relay,
+                                                  TimePoint now) {
   CopyingRelay& relay = relays_.try_emplace(link, context_, links_, link).first->second;
   relay.advance(now);
-  return relay.select_relay(now);
+  const std::optional<ServerId> copying_relay = relay.select_relay(now);
+  if (!copying_relay) return std::nullopt;
+  const LinkMonitor& monitor = links_.get_monitor(link);
+  const Duration detour =
+      monitor.get_base_rtt(*copying_relay) - monitor.get_base_rtt(listener_relay);
+  return detour > kMaxDetour ? listener_relay : *copying_relay;
 }
 
 void GroupSender::add_packet(ByteView packet, const Destination& destination) {

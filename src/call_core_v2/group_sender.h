@@ -7,6 +7,7 @@
 #include "call/member_call.h"
 #include "call_core_v2/copying_relay.h"
 #include "crypto/packet_protector.h"
+#include "crypto/relay_authentication.h"
 #include "wire/realtime_payload.h"
 
 namespace roamlink::v2 {
@@ -29,11 +30,12 @@ class GroupSender {
   GroupSender(const CoreContext& context, LinkTable& links) : context_(context), links_(links) {}
 
   /// Returns the shared packet for `payload`, in `buffer`, or nothing if it does not fit one. Takes
-  /// the next realtime number of `protector`. Precondition: `member` has a cipher, and the frames.
+  /// the next realtime number of `protector`. Precondition: `member` has a cipher.
   [[nodiscard]] ByteView seal_packet(const MemberCall& member, const RealtimePayload& payload,
                                      PacketProtector& protector, DatagramBuffer& buffer);
-  /// Returns the relay that copies on `link`, if any.
-  [[nodiscard]] std::optional<ServerId> select_relay(LinkId link, TimePoint now);
+  /// Returns the relay that copies on `link`, if any; or `listener_relay` if that is much nearer.
+  [[nodiscard]] std::optional<ServerId> select_relay(LinkId link, ServerId listener_relay,
+                                                     TimePoint now);
   /// Precondition: `packet` is a result of `seal_packet`.
   void add_packet(ByteView packet, const Destination& destination);
   /// Returns whether a listener whose relay was last probed at `probe_time` may probe it now. The

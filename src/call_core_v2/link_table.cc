@@ -60,6 +60,7 @@ void LinkTable::update_link(LinkId id, const LinkConfig& config, TimePoint now) 
 }
 
 void LinkTable::remove_link(LinkId id, TimePoint now) {
+  groups_.remove_link(id);
   std::erase(links_, find_link(id));
   std::erase(local_links_, find_link(id));
   slots_.at(to_underlying(id)).reset();
@@ -215,12 +216,20 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
   }
 }
 
+Duration LinkTable::get_answer_delay(LinkId link) const {
+  const LinkSnapshot* snapshot = find_snapshot(link);
+  if (snapshot == nullptr) return kAnswerMargin;
+  return snapshot->uplink.queue_delay + snapshot->uplink.threshold +
+         snapshot->downlink.queue_delay + snapshot->downlink.threshold + kAnswerMargin;
+}
+
 void LinkTable::flush_packets(TimePoint now) {
+  groups_.flush_packets(now);
   for (const LinkSnapshot& snapshot : snapshots_) get_egress(snapshot.id).flush_packets(now);
 }
 
 TimePoint LinkTable::get_next_timeout() const {
-  TimePoint timeout = snapshot_expiry_time_;
+  TimePoint timeout = std::min(snapshot_expiry_time_, groups_.get_next_timeout());
   for (const MonitoredLink* link : links_) {
     timeout = std::min({timeout, link->monitor.get_next_timeout(), link->egress.get_next_timeout(),
                         holds_reports(*link) ? kNever : link->monitor.get_report_time()});

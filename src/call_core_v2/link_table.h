@@ -6,11 +6,15 @@
 
 #include "call_core/local_links.h"
 #include "call_core_v2/file_path_counter.h"
+#include "call_core_v2/group_sender.h"
 #include "call_core_v2/hop_table.h"
 #include "call_core_v2/link_egress.h"
 #include "call_core_v2/relay_failures.h"
 
 namespace roamlink::v2 {
+
+/// The time that the far end of a link may take to answer.
+inline constexpr Duration kAnswerMargin = 4ms;
 
 /// A link of this device, with the state that all connections share.
 struct MonitoredLink : LocalLink {
@@ -41,6 +45,13 @@ class LinkTable {
   [[nodiscard]] LinkMonitor& get_monitor(LinkId link) { return find_link(link)->monitor; }
   [[nodiscard]] LinkEgress& get_egress(LinkId link) { return find_link(link)->egress; }
   [[nodiscard]] FilePathCounter& get_file_paths(LinkId link) { return find_link(link)->file_paths; }
+  /// Returns how much longer than the base RTT an answer on `link` may take.
+  [[nodiscard]] Duration get_answer_delay(LinkId link) const;
+  /// Returns how long after its request a flow report is overdue. Precondition: the link exists.
+  [[nodiscard]] Duration get_report_timeout(LinkId link, ServerId relay) const {
+    return find_link(link)->monitor.get_base_rtt(relay) + get_answer_delay(link);
+  }
+  [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
   /// Withdraws `source` from the egress of every link.
   void remove_source(PacketSource& source);
 
@@ -113,6 +124,7 @@ class LinkTable {
   std::optional<LinkId> incumbent_;  ///< May name a link that was removed.
   HopTable hops_;
   RelayFailures failures_;
+  GroupSender groups_{context_, *this};
   std::size_t connection_count_ = 0;
   bool has_calls_ = false;
   TimePoint advance_time_;

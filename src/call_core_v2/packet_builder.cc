@@ -323,6 +323,13 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& 
   if (payload.frames.empty()) return {};
   if (!call.is_accepted) provider_.fill_field(DueField::kCallList, path, payload, now);
   provider_.stamp_payload(path.link, payload, now);
+  if (takes_fan_out(call, path)) {
+    if (!fan_out_) fan_out_ = std::make_unique<FanOutRoute>();
+    payload.requests_feedback = fan_out_->request_feedback(path, now);
+    const ByteView packet =
+        links_.get_group_sender().seal_packet(*call.member, payload, protector_, buffer);
+    if (!packet.empty()) return packet;
+  }
   const bool has_only_frames =
       payload.clock_epoch == 0 && payload.clock_report.empty() && !payload.refuses_frame_packets;
   if (path.kind == PathKind::kRelayed && allows_frame_packets_ && call.is_accepted &&
@@ -364,9 +371,40 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
     media.packet = packet.relayed_bytes;
     media.realtime_number = packet.relayed_number;
   }
-  if (!send_media(path, media, now)) return false;
+  const bool is_shared = takes_fan_out(*call, path) && decode_shared_packet(media.packet) &&
+                         send_shared_packet(path, media, is_primary, now);
+  if (!is_shared && !send_media(path, media, now)) return false;
   packet.paths.push_back(path.id);
   return true;
+}
+
+bool PacketBuilder::takes_fan_out(const CallState& call, const PathSnapshot& path) const {
+  // A fan-out request cannot ask for the long timeout, and gateways do not forward it.
+  return call.member && call.member->prefers_fan_out && call.member->cipher &&
+         path.kind == PathKind::kRelayed && !is_virtual_link(path.link) &&
+         path.base_delay < kUnansweredMediaLimit / 2;
+}
+
+bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& media,
+                                       bool is_primary, TimePoint now) {
+  GroupSender& group = links_.get_group_sender();
+  const ServerId relay = std::get<ServerId>(path.far_end);
+  const std::optional<ServerId> copying_relay = group.select_relay(path.link, relay, now);
+  const auto header = copying_relay
+                          ? paths_.record_shared_packet(path.id, media.realtime_number.value(), now)
+                          : std::nullopt;
+  if (!header) return false;
+  group.add_packet(
+      media.packet,
+      {path.link, peer_, relay, fan_out_->select_first_relay(path, *copying_relay, is_primary, now),
+       header->needs_recent_proof, is_primary});
+  if (is_primary && group.reserve_probe(path.link, header->probe_time, now))
+    mark_probe(path.id, now, Priority::kVoice);
+  return true;
+}
+
+void PacketBuilder::handle_feedback(const RealtimePayload& payload, TimePoint now) {
+  if (fan_out_) fan_out_->handle_feedback(payload, now);
 }
 
 bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,

@@ -17,8 +17,6 @@ namespace roamlink::v2 {
 inline constexpr Duration kLeaseDuration = 5s;
 /// A path fails, and loses its lease, after this many unanswered challenges.
 inline constexpr std::uint8_t kMaxUnansweredCount = 3;
-/// The longest interval between two requests for a report or feedback on a path in use.
-inline constexpr Duration kMaxRequestInterval = 160ms;
 
 /// Where the far end of a path comes from.
 enum class PathOrigin : std::uint8_t {

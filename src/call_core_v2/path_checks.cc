@@ -169,7 +169,8 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
     // A congested link carries its voice through a relay, which has the smaller headers.
     const bool is_congested =
         metrics_.is_link_congested(path.link) || metrics_.is_peer_congested(situation.now);
-    if (is_congested && demand_.activity != Activity::kTransferring) return false;
+    if ((is_congested || demand_.prefers_fan_out) && demand_.activity != Activity::kTransferring)
+      return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {
     return false;
   }

@@ -23,6 +23,7 @@ struct PathDemand {
   Duration min_deadline{};              ///< Zero without a call.
   TimePoint media_time = kDistantPast;  ///< When `activity` last had media.
   std::optional<PathId> primary;
+  bool prefers_fan_out = false;
 
   [[nodiscard]] bool has_media() const { return activity >= Activity::kTransferring; }
 };

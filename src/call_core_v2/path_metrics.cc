@@ -14,8 +14,6 @@ constexpr Duration kDefaultPoolDelay = 28ms;
 // Above UDP: a short flow packet, and a full packet with one frame.
 constexpr std::size_t kRelayedHeaderSize = 28;
 constexpr std::size_t kDirectHeaderSize = 30;
-// The time that the far end may take to answer.
-constexpr Duration kAnswerMargin = 4ms;
 // A response may also wait for the peer's egress.
 constexpr Duration kResponseMargin = 20ms;
 // A direct path is offered only if feedback can arrive in time for this much of its media.
@@ -245,18 +243,12 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
 }
 
 Duration PathMetrics::get_request_timeout(const Path& path, TimePoint now) const {
-  Duration link_delay{};
-  if (const LinkSnapshot* link = links_.find_snapshot(path.link)) {
-    link_delay = link->uplink.queue_delay + link->uplink.threshold + link->downlink.queue_delay +
-                 link->downlink.threshold;
-  }
-  if (path.is_relayed())
-    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) + link_delay +
-           kAnswerMargin;
+  if (path.is_relayed()) return links_.get_report_timeout(path.link, path.get_relay());
   // Only the latest RTT shows a queue on the way back from the peer.
   const LinkLimit limit = get_path_limit(path, now);
   const Duration extra_delay = std::max(limit.queue_delay, path.latest_rtt - path.base_rtt);
-  return path.base_rtt + std::max(link_delay, extra_delay + 2 * limit.threshold) + kAnswerMargin;
+  return path.base_rtt + std::max(links_.get_answer_delay(path.link),
+                                  extra_delay + 2 * limit.threshold + kAnswerMargin);
 }
 
 Duration PathMetrics::get_challenge_timeout(const Path& path) const {

@@ -8,8 +8,6 @@
 namespace roamlink::v2 {
 namespace {
 
-// The primary relayed path requests reports at this interval, unless its link is congested.
-constexpr Duration kPrimaryRequestInterval = 40ms;
 // Feedback on a direct path should arrive this long before the limit for unanswered media.
 constexpr Duration kFeedbackLead = 100ms;
 // A relayed path must be validated again after this long without a packet.
@@ -305,8 +303,7 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   } else if (is_primary && !metrics_.is_link_congested(path->link)) {
     interval = kPrimaryRequestInterval;
   }
-  // Frames are submitted with some jitter, which must not postpone a request by a whole frame.
-  return now - path->traffic->request_time >= interval - kPrimaryRequestInterval / 8;
+  return is_request_due(interval, now - path->traffic->request_time);
 }
 
 std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, TimePoint now) {
@@ -394,6 +391,18 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   }
   // The packet is built after the channel's advance, so its timeout is not yet scheduled.
   if (get_overdue_time(*path, now) < timeout_) owner_.request_advance();
+}
+
+std::optional<PathSet::SharedHeader> PathSet::record_shared_packet(PathId id, std::uint64_t number,
+                                                                   TimePoint now) {
+  if (!prepare_flow(id, {}, now)) return std::nullopt;
+  Path& path = *table_.find_path(id);
+  // The relay keeps a handover only for its flow, to which a shared packet does not belong.
+  const bool has_handover = ledger_.make_handover(path.get_relay(), kDistantPast, now).has_value();
+  path.traffic->send_time = now;
+  packets_.record_packet(number, id, now);
+  record_media(path, /*is_voice=*/true, now);
+  return SharedHeader{has_handover, path.traffic->request_time};
 }
 
 std::optional<TimePoint> PathSet::find_send_time(std::uint64_t realtime_number) const {

@@ -10,6 +10,16 @@
 
 namespace roamlink::v2 {
 
+/// The primary relayed path requests reports at this interval, unless its link is congested.
+inline constexpr Duration kPrimaryRequestInterval = 40ms;
+/// The longest interval between two requests for a report or feedback on a path in use.
+inline constexpr Duration kMaxRequestInterval = 160ms;
+
+/// Frames are submitted with some jitter, which must not postpone a request by a whole frame.
+[[nodiscard]] constexpr bool is_request_due(Duration interval, Duration elapsed) {
+  return elapsed >= interval - kPrimaryRequestInterval / 8;
+}
+
 /// The speaker's end of a flow: the packets of one connection from one link to one relay.
 class RelayFlow {
  public:

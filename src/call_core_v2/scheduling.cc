@@ -119,7 +119,7 @@ class PathSelection {
   [[nodiscard]] Preference get_preference(const PathSnapshot& path) const {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
-      const bool is_costly = path.is_congested && has_relayed_slack_;
+      const bool is_costly = (path.is_congested || needs_.prefers_fan_out) && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -252,7 +252,10 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   const TimePoint due_time =
       std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
                oldest.submit_time + needs.deadline - primary.base_delay - kPackingReserve);
-  const bool is_complete = waiting.size() >= frame_count;
+  // All listeners of a group end their packets with the same frames, so that they can share them.
+  const bool ends_group_packet =
+      needs.prefers_fan_out && (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;
+  const bool is_complete = waiting.size() >= frame_count || ends_group_packet;
   if (!is_complete && !newest.ends_talkspurt && now < due_time)
     return {.action = FramePlan::Action::kWait, .send_time = due_time};
 

@@ -27,6 +27,9 @@ struct StreamNeeds {
   /// The least time that recent frames had left at the listener, apart from their wait for packing.
   std::optional<Duration> reported_slack;
   bool is_emergency = false;
+  /// The frames also go to other listeners, in shared packets if they take a relay.
+  bool prefers_fan_out = false;
+  std::uint64_t sequence_offset = 0;  ///< See MemberCall.
 };
 
 struct PathPlan {
