@@ -41,6 +41,11 @@ bool is_deliverable(const Binding& binding, const Downlink::Packet& packet, Time
   return now < get_expiry_time(binding, packet, now);
 }
 
+bool is_better_link(const Binding* left, const Binding* right) {
+  if (left->hop->is_better_than(*right->hop)) return true;
+  return !right->hop->is_better_than(*left->hop) && left->link < right->link;
+}
+
 void request_proof(const Binding& binding, const Downlink::Context& context) {
   if (!binding.has_moved && binding.hop->try_start_proof_request(context.now))
     context.output.request_proof(binding, context.now);
@@ -66,53 +71,48 @@ std::optional<DownlinkStatus> Downlink::get_status(TimePoint now) const {
   return status_;
 }
 
+bool Downlink::is_unconfirmed(const Binding& binding, TimePoint now) const {
+  return now - report_time_ >= kReportLifetime || binding.hop->get_answer_time() < start_time_;
+}
+
+DownlinkState Downlink::get_state(const Binding& preferred, const Packet& packet,
+                                  TimePoint now) const {
+  if (is_unconfirmed(preferred, now)) return DownlinkState::kStarting;
+  const bool has_failed = preferred.hop->is_overdue() || preferred.hop->has_report_timed_out(now) ||
+                          !is_deliverable(preferred, packet, now);
+  return has_failed ? DownlinkState::kFailingOver : DownlinkState::kConfirmed;
+}
+
 Downlink::Selection Downlink::select_links(const Packet& packet, const Context& context) const {
   const std::span<Binding*> bindings = context.bindings;
   const TimePoint now = context.now;
-  Selection selection{get_status(now) ? DownlinkState::kConfirmed : DownlinkState::kStarting};
   if (!packet.is_realtime()) {
     const auto named = std::ranges::find(bindings, packet.delivery.link, &Binding::link);
-    if (named != bindings.end()) selection.selected = {*named};
-    return selection;
+    return named == bindings.end() ? Selection{} : Selection{{*named}};
   }
-  if (bindings.empty()) return selection;
-  std::ranges::sort(bindings, [](const Binding* left, const Binding* right) {
-    if (left->hop->is_better_than(*right->hop)) return true;
-    return !right->hop->is_better_than(*left->hop) && left->link < right->link;
-  });
+  if (bindings.size() < 2) return {{bindings.begin(), bindings.end()}};
+  std::ranges::sort(bindings, is_better_link);
   Binding* const preferred = bindings[0];
-  Binding* const second = bindings.size() > 1 ? bindings[1] : nullptr;
-  if (selection.state == DownlinkState::kConfirmed &&
-      (preferred->hop->is_overdue() || !is_deliverable(*preferred, packet, now))) {
-    selection.state = DownlinkState::kFailingOver;
-  }
-  selection.selected = {preferred};
-  if (second == nullptr) return selection;
-
-  const FlowOptions& options = packet.delivery.options;
-  if (selection.state == DownlinkState::kConfirmed) {
-    if (second->hop->get_rank() > LinkRank::kStandby || !packet.has_media()) return selection;
-    if (options.is_copy && is_deliverable(*second, packet, now)) {
-      selection.selected = {second};
-    } else if (status_.has_copy_standby || options.is_emergency) {
-      selection.selected.push_back(second);
-    } else {
-      selection.idle_standby = second;
-    }
-    return selection;
+  Binding* const second = bindings[1];
+  const DownlinkState state = get_state(*preferred, packet, now);
+  if (state == DownlinkState::kConfirmed) {
+    const FlowOptions& options = packet.delivery.options;
+    if (second->hop->get_rank() > LinkRank::kStandby || !packet.has_media()) return {{preferred}};
+    if (options.is_copy && is_deliverable(*second, packet, now)) return {{second}};
+    if (status_.has_copy_standby || options.is_emergency) return {{preferred, second}};
+    return {{preferred}, second};
   }
 
-  const bool is_starting = selection.state == DownlinkState::kStarting;
-  if (!is_starting || second->hop->get_rank() != LinkRank::kLastResort)
-    selection.selected.push_back(second);
+  const bool is_starting = state == DownlinkState::kStarting;
+  Links links{preferred};
+  if (!is_starting || second->hop->get_rank() != LinkRank::kLastResort) links.push_back(second);
   const auto is_failing = [&](const Binding* binding) {
     return !is_deliverable(*binding, packet, now) ||
            (is_starting && packet.has_media() &&
             get_unanswered_time(*binding, packet) <= now - kStartTimeout);
   };
-  if (std::ranges::all_of(selection.selected, is_failing))
-    selection.selected.assign(bindings.begin(), bindings.end());
-  return selection;
+  if (std::ranges::all_of(links, is_failing)) links.assign(bindings.begin(), bindings.end());
+  return {std::move(links)};
 }
 
 bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
@@ -130,7 +130,7 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
       sent_links |= get_link_bit(binding->link);
       HopLink& hop = *binding->hop;
       const bool is_due =
-          selection.state == DownlinkState::kStarting ||
+          is_unconfirmed(*binding, now) ||
           hop.is_answer_due(get_suspension_time(*binding, packet, now), now + interval);
       const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
       context.output.send_packet(
@@ -139,8 +139,11 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
     }
     if (is_proof_needed) request_proof(*binding, context);
   }
-  if (selection.idle_standby != nullptr && !is_deliverable(*selection.idle_standby, packet, now))
+  // The report for the standby's last packets may still be in flight.
+  if (selection.idle_standby != nullptr &&
+      !is_deliverable(*selection.idle_standby, packet, now - kProofRequestInterval)) {
     request_proof(*selection.idle_standby, context);
+  }
   return has_link;
 }
 
@@ -171,8 +174,10 @@ bool Downlink::forward_voice(Packet packet, const Context& context) {
 
   if (!packet.delivery.interval)
     packet.delivery.interval = estimate_interval(packet.sender_serial, now);
+  if (now > announced_time_ + kFrameInterval) start_time_ = now;
   LinkMask sent_links = 0;
   if (!send_packet(packet, sent_links, context)) return false;
+  announced_time_ = std::max(announced_time_, now + *packet.delivery.interval);
   if (recent_packets_.size() == kMaxRecentPacketCount) recent_packets_.pop_front();
   recent_packets_.emplace_back(fingerprint, sent_links, now, packet,
                                Bytes(packet.bytes.begin(), packet.bytes.end()));

@@ -13,7 +13,9 @@
 namespace roamlink {
 
 enum class DownlinkState : std::uint8_t {
-  kStarting,     ///< No recent link report. Packets take the two best links.
+  /// The preferred link has not answered since the talkspurt began, or there is no recent report.
+  /// Packets take the two best links.
+  kStarting,
   kConfirmed,    ///< Packets take the preferred link, and voice also a standby that takes copies.
   kFailingOver,  ///< The preferred link is overdue or unusable. Packets take the two best links.
 };
@@ -80,7 +82,6 @@ class Downlink {
   using Links = absl::InlinedVector<Binding*, 4>;
 
   struct Selection {
-    DownlinkState state{};
     Links selected;  ///< These would take the packet if P1 allowed it.
     Binding* idle_standby = nullptr;
   };
@@ -94,6 +95,10 @@ class Downlink {
     Bytes bytes;
   };
 
+  /// Returns whether there is no recent report, or `binding` has not answered this talkspurt.
+  [[nodiscard]] bool is_unconfirmed(const Binding& binding, TimePoint now) const;
+  [[nodiscard]] DownlinkState get_state(const Binding& preferred, const Packet& packet,
+                                        TimePoint now) const;
   [[nodiscard]] Selection select_links(const Packet& packet, const Context& context) const;
   /// Sends `packet` on the selected links that are not in `sent_links`, and adds them there.
   /// Returns whether P1 allows any selected link.
@@ -105,6 +110,10 @@ class Downlink {
   DownlinkStatus status_;
   TimePoint report_time_ = kDistantPast;
   TimePoint input_time_ = kDistantPast;
+  /// The listener expects voice until then, and reports its absence.
+  TimePoint announced_time_ = kDistantPast;
+  /// When voice last began unannounced. The listener cannot know that such a packet is missing.
+  TimePoint start_time_ = kDistantPast;
   std::deque<RecentPacket> recent_packets_;  ///< Oldest first.
 };
 

@@ -16,8 +16,6 @@ constexpr Duration kLongRtt = 220ms;
 // For the queue and the jitter of one round trip.
 constexpr Duration kAnswerMargin = 20ms;
 constexpr Duration kMinReportInterval = 60ms;
-// Media after such a pause starts a talkspurt.
-constexpr Duration kMinPause = 400ms;
 constexpr unsigned kTrailerCountModulus = 16;
 
 }  // namespace
@@ -95,8 +93,7 @@ bool HopLink::is_answer_due(TimePoint expiry_time, TimePoint time) const {
 }
 
 bool HopLink::needs_report(bool is_due, TimePoint now) const {
-  return (is_due || is_overdue_ || now - last_media_time_ >= kMinPause) &&
-         now - last_request_time_ >= kMinReportInterval;
+  return (is_due || is_overdue_) && now - last_request_time_ >= kMinReportInterval;
 }
 
 bool HopLink::has_report_timed_out(TimePoint now) const {
