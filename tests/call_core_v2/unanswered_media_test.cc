@@ -1,0 +1,77 @@
+#include "call_core_v2/unanswered_media.h"
+
+#include <gtest/gtest.h>
+
+namespace roamlink::v2 {
+namespace {
+
+constexpr TimePoint kStart{100s};
+constexpr ServerId kRelay{1};
+constexpr ServerId kOtherRelay{2};
+constexpr MediaLedger::Destination kHost{LinkId{1}, /*is_public=*/false};
+constexpr MediaLedger::Destination kPublic{LinkId{1}, /*is_public=*/true};
+constexpr Duration kRtt = 50ms;
+
+TEST(UnansweredMediaTest, LimitCountsFromTheNewestAnsweredPacket) {
+  UnansweredMedia media;
+  EXPECT_EQ(media.get_end_time(kRtt), kNever);
+  for (const Duration offset : {0ms, 20ms, 40ms}) media.record_media(false, kStart + offset);
+  EXPECT_EQ(media.get_end_time(kRtt), kStart + 300ms);
+  media.record_answer(kStart + 20ms);
+  EXPECT_EQ(media.get_end_time(kRtt), kStart + 320ms);
+  media.record_answer(kStart);
+  EXPECT_EQ(media.get_end_time(kRtt), kStart + 320ms);
+  media.record_answer(kStart + 40ms);
+  EXPECT_TRUE(media.is_empty());
+}
+
+TEST(UnansweredMediaTest, LongTimeoutNeedsASlowPathAndNoDefaultVoice) {
+  UnansweredMedia media;
+  media.record_media(/*allows_long_timeout=*/true, kStart);
+  EXPECT_EQ(media.get_end_time(220ms), kStart + 300ms);
+  EXPECT_EQ(media.get_end_time(600ms), kStart + 1500ms);
+  media.record_media(/*allows_long_timeout=*/false, kStart + 10ms);
+  EXPECT_EQ(media.get_end_time(600ms), kStart + 300ms);
+}
+
+TEST(MediaLedgerTest, AnswerAtAHostAddressDoesNotVouchForThePublicAddress) {
+  MediaLedger ledger;
+  ledger.record_media(kPublic, std::nullopt, false, kStart);
+  EXPECT_EQ(ledger.get_end_time(kHost, kRtt), kStart + 300ms);
+  ledger.record_answer(kHost, kStart + 10ms);
+  EXPECT_EQ(ledger.get_end_time(kHost, kRtt), kNever);
+  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 300ms);
+  EXPECT_EQ(ledger.get_end_time({LinkId{0}, true}, kRtt), kNever);
+}
+
+TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
+  MediaLedger ledger;
+  ledger.record_media(kPublic, kRelay, false, kStart);
+  EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, kStart + 100ms));
+
+  const auto early = ledger.make_handover(kOtherRelay, kDistantPast, kStart + 100ms);
+  ASSERT_TRUE(early);
+  EXPECT_EQ(early->suspended_links, 0);
+  EXPECT_EQ(early->unanswered_age, 100ms);
+  const auto late = ledger.make_handover(kOtherRelay, kDistantPast, kStart + 300ms);
+  ASSERT_TRUE(late);
+  EXPECT_EQ(late->suspended_links, 0b10);
+  EXPECT_FALSE(ledger.make_handover(kOtherRelay, kStart, kStart + 300ms));
+}
+
+TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
+  MediaLedger ledger;
+  ledger.record_media(kPublic, std::nullopt, false, kStart);
+  ledger.record_media(kPublic, kRelay, false, kStart + 20ms);
+  ledger.record_report(kRelay, {}, kStart + 40ms, /*handover_time=*/kStart - 1ms);
+  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 300ms);
+  ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms, kStart + 20ms);
+  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 300ms);
+  ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms, kStart + 20ms);
+  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 310ms);
+  ledger.record_report(kRelay, {}, kStart + 40ms, kStart + 20ms);
+  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kNever);
+}
+
+}  // namespace
+}  // namespace roamlink::v2
