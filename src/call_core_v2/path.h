@@ -71,6 +71,8 @@ struct Path {
 
   // Of a direct path.
   TimePoint lease_time = kDistantPast;  ///< The send time of the newest answered challenge.
+  /// All media to the peer's link, on any path, because each may have gone to this address. Only an
+  /// answer at this address clears it: another one may be the link's new address.
   UnansweredMedia unanswered;
   Duration base_rtt{};  ///< The least since the lease began. Zero until measured.
   Duration latest_rtt{};
@@ -85,6 +87,10 @@ struct Path {
   }
   [[nodiscard]] bool has_lease(TimePoint now) const {
     return is_relayed() || now < lease_time + kLeaseDuration;
+  }
+  /// Returns whether this direct path has itself carried some of `unanswered`.
+  [[nodiscard]] bool has_unanswered_media() const {
+    return traffic && traffic->media_time >= unanswered.get_first_time();
   }
   /// Returns the peer's link behind a direct path, if it is known.
   [[nodiscard]] std::optional<MediaLedger::Destination> find_destination() const {

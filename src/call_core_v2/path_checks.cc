@@ -20,6 +20,9 @@ constexpr Duration kFinalReportDelay = 400ms;
 // A relayed path that does not answer is probed after a quarter of its outage, within these bounds.
 constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 4s;
+// A direct path that would replace the primary, but is suspended, is challenged this often.
+constexpr Duration kAdoptionInterval = 1s;
+constexpr Duration kMaxSingleChallengeRtt = 120ms;
 // A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
 constexpr Duration kMinMappingLifetime = 20s;
 // A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
@@ -124,8 +127,13 @@ TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situ
   if (path.challenge_count == 0 && path.has_lease(situation.now))
     return get_renewal_time(path, situation);
   const bool is_in_round = path.challenge_count > 0 && path.challenge_count < kRoundSize;
-  const bool is_in_use = path.has_lease(situation.now) && !path.unanswered.is_empty();
+  const bool is_in_use = path.has_lease(situation.now) && path.has_unanswered_media();
   if (!(is_in_round && is_in_use) && !is_needed(path, situation)) return kNever;
+  // While media flows elsewhere, one response leaves a slow path no time for its first feedback.
+  if (path.challenge_count == 1 && path.base_rtt > kMaxSingleChallengeRtt && demand_.has_media() &&
+      !metrics_.may_send_media(path, situation.now)) {
+    return path.check_time + path.base_rtt / 2;
+  }
   return get_retry_time(path, situation);
 }
 
@@ -133,19 +141,23 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   if (path.is_in_doubt()) return path.check_time + kMinProbeInterval;
   TimePoint time = kNever;
   // Media whose feedback nobody has requested would suspend the lease in a pause.
-  const TimePoint media_time = path.unanswered.get_last_time();
-  if (!path.unanswered.is_empty() && path.traffic &&
-      std::max(path.traffic->request_time, path.check_time) < media_time) {
-    time = media_time + kPauseDuration + (path.traffic->meter ? Duration{} : path.latest_rtt);
+  if (path.has_unanswered_media() &&
+      std::max(path.traffic->request_time, path.check_time) < path.traffic->media_time) {
+    time = path.traffic->media_time + kPauseDuration +
+           (path.traffic->meter ? Duration{} : path.latest_rtt);
   }
   const bool is_in_use = path.traffic && situation.now - path.traffic->media_time < kMediaMemory;
   if (!is_in_use && !is_needed(path, situation)) return time;
-  // Media that other paths have left unanswered suspends this one too. While a relay answers,
-  // its next report ends that.
-  const Path* primary = situation.primary;
-  const bool is_served = primary != nullptr && primary->state == PathState::kUsable;
-  if (demand_.has_media() && !is_served && !metrics_.may_send_media(path, situation.now))
-    time = std::min(time, path.check_time + kMinProbeInterval);
+  // Media on other paths suspends this one until it answers again.
+  if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
+    const Path* primary = situation.primary;
+    if (demand_.activity == Activity::kTransferring || primary == nullptr ||
+        primary->is_in_doubt()) {
+      time = std::min(time, path.check_time + kMinProbeInterval);
+    } else if (path.kind < primary->kind) {
+      time = std::min(time, path.check_time + kAdoptionInterval);
+    }
+  }
   return std::min(time, path.lease_time + kRenewalInterval);
 }
 

@@ -92,14 +92,21 @@ PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
   return is_affected ? PathState::kSuspect : path.state;
 }
 
-TimePoint PathMetrics::get_media_end_time(const Path& path) const {
-  const std::optional<MediaLedger::Destination> destination = path.find_destination();
-  return std::min({path.lease_time + kLeaseDuration, path.unanswered.get_end_time(path.base_rtt),
-                   destination ? ledger_.get_end_time(*destination, path.base_rtt) : kNever});
+bool PathMetrics::may_send_media(const Path& path, TimePoint now) const {
+  return path.is_relayed() || context_.defects.skips_leases ||
+         (path.has_lease(now) && now < path.unanswered.get_end_time(path.base_rtt));
 }
 
-bool PathMetrics::may_send_media(const Path& path, TimePoint now) const {
-  return path.is_relayed() || now < get_media_end_time(path) || context_.defects.skips_leases;
+bool PathMetrics::is_ready(const Path& path, TimePoint now) const {
+  const bool awaits_answer = path.has_unanswered_media() || path.check_time > path.lease_time;
+  if (awaits_answer || path.unanswered.is_empty()) return may_send_media(path, now);
+  return may_send_media(path, now + path.base_rtt + kMinMediaDuration);
+}
+
+Duration PathMetrics::get_uplink_delay(const Path& path) const {
+  const LinkSnapshot* link = links_.find_snapshot(path.link);
+  return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+         (link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold);
 }
 
 const LinkCandidates* PathMetrics::find_listener_link(ServerId relay) const {
@@ -214,11 +221,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (snapshot.state == PathState::kSuspect && path.suspect_time == kNever)
     snapshot.suspect_time = now;
 
-  // A path that carries no media must leave time for its first feedback.
-  const Duration lead = path.unanswered.is_empty() && path.base_rtt <= kMaxVoiceRtt
-                            ? path.base_rtt + kMinMediaDuration
-                            : Duration{};
-  snapshot.may_send_media = may_send_media(path, now + lead);
+  snapshot.may_send_media = is_ready(path, now);
 
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);

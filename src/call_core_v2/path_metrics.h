@@ -11,9 +11,8 @@ namespace roamlink::v2 {
 /// state, the delays and the timeouts of each path of one connection.
 class PathMetrics {
  public:
-  PathMetrics(const CoreContext& context, LinkTable& links, const PathTable& table,
-              const MediaLedger& ledger)
-      : context_(context), links_(links), table_(table), ledger_(ledger) {}
+  PathMetrics(const CoreContext& context, LinkTable& links, const PathTable& table)
+      : context_(context), links_(links), table_(table) {}
 
   /// `status.base_delay` is zero if unknown.
   void set_peer_status(const DownlinkStatus& status, TimePoint now);
@@ -22,9 +21,12 @@ class PathMetrics {
   [[nodiscard]] PathStatus make_status(const Path& path, bool is_active, TimePoint now) const;
   /// Returns `path.state`, or `kSuspect` if only its link is known to fail.
   [[nodiscard]] PathState get_state(const Path& path, TimePoint now) const;
-  /// Returns when media on the direct `path` must stop if nothing more is answered (P1).
-  [[nodiscard]] TimePoint get_media_end_time(const Path& path) const;
+  /// Returns whether P1 allows media on `path`. A relay applies it to a relayed path.
   [[nodiscard]] bool may_send_media(const Path& path, TimePoint now) const;
+  /// Returns whether `path` allows media now, and for long enough that an answer can arrive.
+  [[nodiscard]] bool is_ready(const Path& path, TimePoint now) const;
+  /// Returns how long a packet takes to the relay of `path`.
+  [[nodiscard]] Duration get_uplink_delay(const Path& path) const;
   /// Returns the one-way delay to the peer without queues.
   [[nodiscard]] Duration get_base_delay(const Path& path) const;
   /// Returns after how long a flow report, or feedback on a direct path, is overdue.
@@ -50,7 +52,6 @@ class PathMetrics {
   const CoreContext& context_;
   LinkTable& links_;
   const PathTable& table_;
-  const MediaLedger& ledger_;
   DownlinkStatus peer_status_;
   TimePoint peer_status_time_ = kDistantPast;
 };

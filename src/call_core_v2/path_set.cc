@@ -55,7 +55,7 @@ PathSet::PathSet(const CoreContext& context, LinkTable& links, DeviceId peer, Ch
       links_(links),
       owner_(owner),
       table_(context, links, peer),
-      metrics_(context, links, table_, ledger_),
+      metrics_(context, links, table_),
       checks_(table_, metrics_, demand_,
               now + generate_jitter(context.random, PathChecks::kExplorationInterval)) {
   table_.update_paths();
@@ -80,6 +80,13 @@ void PathSet::add_hint(const SocketAddress& address, std::optional<LinkId> link)
 
 void PathSet::set_activity(Activity activity, Duration min_deadline, TimePoint now) {
   if (demand_.has_media()) demand_.media_time = now;
+  // An address may have changed owner while the connection was idle and noticed nothing.
+  if (demand_.activity == Activity::kIdle && activity != Activity::kIdle &&
+      answer_time_ != kDistantPast && now - answer_time_ > kRecentProofAge) {
+    for (Path& path : table_.get_paths()) path.lease_time = kDistantPast;
+    for (const LinkCandidates& link : get_peer_candidates().links)
+      ledger_.suspend_link(link.id, now);
+  }
   demand_.activity = activity;
   demand_.min_deadline = min_deadline;
 }
@@ -206,8 +213,15 @@ void PathSet::handle_response(const ChallengeResponse& response, TimePoint now) 
   record_rtt(*path, rtt, /*restarts=*/!path->has_lease(now) || path->base_rtt == Duration{});
   path->lease_time = std::max(path->lease_time, challenge.send_time);
   path->is_triggered = false;
-  path->unanswered.record_answer(challenge.send_time);
+  clear_media(path->get_address(), challenge.send_time);
   record_delivery(*path, challenge.send_time, now);
+}
+
+void PathSet::clear_media(const SocketAddress& address, TimePoint send_time) {
+  for (Path& path : table_.get_paths()) {
+    if (!path.is_relayed() && path.get_address() == address)
+      path.unanswered.record_answer(send_time);
+  }
 }
 
 void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
@@ -216,7 +230,7 @@ void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
     ledger_.record_answer(*destination, send_time);
   // Only a challenge's response ends a suspension.
   if (!path.has_lease(now) || now >= path.unanswered.get_end_time(path.base_rtt)) return;
-  path.unanswered.record_answer(send_time);
+  clear_media(path.get_address(), send_time);
   if (path.traffic && send_time >= path.traffic->unanswered_request_time) {
     const TimePoint request_time = path.traffic->request_time;
     path.traffic->unanswered_request_time = request_time > send_time ? request_time : kNever;
@@ -316,8 +330,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
     path->traffic->send_time = now;
   }
   const RelayFlow& flow = *path->traffic->flow;
-  std::optional<Handover> handover =
-      ledger_.make_handover(path->get_relay(), flow.get_handover_time(), now);
+  std::optional<Handover> handover = ledger_.make_handover(
+      path->get_relay(), flow.get_handover_time(), metrics_.get_uplink_delay(*path), now);
   // A direct primary always has media in flight. Its standby learns of that when it is needed.
   const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
   const bool is_deferred = handover && path->state == PathState::kUsable && primary != nullptr &&
@@ -354,6 +368,12 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
   traffic.media_time = now;
   if (is_voice) traffic.voice_time = now;
   const bool allows_long_timeout = !is_voice || demand_.min_deadline > kDefaultFrameDeadline;
+  for (Path& other : table_.get_paths()) {
+    const bool has_other_link =
+        path.remote_link && other.remote_link && other.remote_link != path.remote_link;
+    if (!other.is_relayed() && !has_other_link)
+      other.unanswered.record_media(allows_long_timeout, now);
+  }
   if (path.is_relayed()) {
     // The relay selects the links, so the media may have gone to any of them.
     for (const LinkCandidates& link : table_.get_peer_candidates().links)
@@ -361,7 +381,6 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
     return;
   }
   if (is_voice && !traffic.meter) traffic.meter = std::make_unique<PathTraffic::Meter>();
-  path.unanswered.record_media(allows_long_timeout, now);
   if (const auto destination = path.find_destination())
     ledger_.record_media(*destination, std::nullopt, allows_long_timeout, now);
 }
@@ -398,7 +417,8 @@ std::optional<PathSet::SharedHeader> PathSet::record_shared_packet(PathId id, st
   if (!prepare_flow(id, {}, now)) return std::nullopt;
   Path& path = *table_.find_path(id);
   // The relay keeps a handover only for its flow, to which a shared packet does not belong.
-  const bool has_handover = ledger_.make_handover(path.get_relay(), kDistantPast, now).has_value();
+  const bool has_handover =
+      ledger_.make_handover(path.get_relay(), kDistantPast, {}, now).has_value();
   path.traffic->send_time = now;
   packets_.record_packet(number, id, now);
   record_media(path, /*is_voice=*/true, now);
@@ -424,7 +444,8 @@ TimePoint PathSet::get_overdue_time(const Path& path, TimePoint now) const {
   if (path.is_relayed() || path.state != PathState::kUsable) return time;
   if (path.challenge_count > 0)
     time = std::min(time, path.check_time + metrics_.get_challenge_timeout(path));
-  return std::min(time, path.unanswered.get_end_time(path.base_rtt));
+  return path.has_unanswered_media() ? std::min(time, path.unanswered.get_end_time(path.base_rtt))
+                                     : time;
 }
 
 TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now) {

@@ -133,6 +133,7 @@ class PathSet final : public FlowObserver {
 
   void handle_response(const ChallengeResponse& response, TimePoint now);
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
+  void clear_media(const SocketAddress& address, TimePoint send_time);
   /// Records that the packet of `send_time` on the direct `path` has reached the peer.
   void record_delivery(Path& path, TimePoint send_time, TimePoint now);
   void record_direct_arrival(Path& path, const PacketLog::Entry& entry, std::uint32_t timestamp,

@@ -54,13 +54,15 @@ void MediaLedger::record_answer(Destination destination, TimePoint send_time) {
 
 void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
                                 TimePoint handover_time) {
+  // The echoed packet itself may be the oldest unanswered one, with an age of 0.
+  const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
   for (Record& record : records_) {
     if ((unanswered.suspended_links & get_link_bit(record.link)) != 0 ||
         record.has_other_media(relay, handover_time)) {
       continue;
     }
-    record.all_media.record_answer(send_time - unanswered.unanswered_age);
-    record.public_media.record_answer(send_time - unanswered.unanswered_age);
+    record.all_media.record_answer(answer_time);
+    record.public_media.record_answer(answer_time);
   }
   remove_empty_records();
 }
@@ -69,15 +71,13 @@ void MediaLedger::remove_empty_records() {
   std::erase_if(records_, [](const Record& record) { return record.get_first_time() == kNever; });
 }
 
-TimePoint MediaLedger::get_end_time(Destination destination, Duration base_rtt) const {
-  const auto record = std::ranges::find(records_, destination.link, &Record::link);
-  if (record == records_.end()) return kNever;
-  return std::min(record->all_media.get_end_time(base_rtt),
-                  destination.is_public ? record->public_media.get_end_time(base_rtt) : kNever);
+void MediaLedger::suspend_link(LinkId link, TimePoint now) {
+  for (const TimePoint time : {now - kUnansweredMediaLimit, now})
+    record_media({link, /*is_public=*/true}, std::nullopt, /*allows_long_timeout=*/false, time);
 }
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
-                                                   TimePoint now) const {
+                                                   Duration transit_time, TimePoint now) const {
   const auto is_news = [&](const Record& record) {
     return record.has_other_media(relay, handover_time);
   };
@@ -86,7 +86,7 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
   Handover handover;
   for (const Record& record : records_) {
     if (!record.has_other_media(relay, kDistantPast)) continue;
-    const Duration age = now - record.get_first_time();
+    const Duration age = now + transit_time - record.get_first_time();
     if (age >= kUnansweredMediaLimit) {
       handover.suspended_links |= get_link_bit(record.link);
     } else {

@@ -35,8 +35,8 @@ class UnansweredMedia {
   TimePoint strict_time_ = kDistantPast;  ///< Of the last media without the long timeout.
 };
 
-/// The unanswered media to each link of the peer, over all paths. Without it, every path would give
-/// the new owner of an address its own 300 ms.
+/// The unanswered media to each link of the peer, over all paths, for handovers. Without them,
+/// every relay would give the new owner of an address its own 300 ms.
 ///
 /// An answer at a host address does not vouch for the link's public address, so the media to public
 /// addresses, which includes all relayed media, is also recorded apart.
@@ -51,18 +51,18 @@ class MediaLedger {
   void record_media(Destination destination, std::optional<ServerId> relay,
                     bool allows_long_timeout, TimePoint now);
   void record_answer(Destination destination, TimePoint send_time);
+  /// Makes every relay wait for a recent answer of `link`.
+  void suspend_link(LinkId link, TimePoint now);
   /// Applies what `relay` knew of the links when the packet of `send_time` arrived. It knew the
   /// media of other paths only up to `handover_time`, so it cannot vouch for a link with later
   /// media.
   void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
                      TimePoint handover_time);
 
-  /// Returns when direct media to `destination` must stop, or `kNever`.
-  [[nodiscard]] TimePoint get_end_time(Destination destination, Duration base_rtt) const;
   /// Returns what `relay` must be told, if other paths have had unanswered media after
-  /// `handover_time`.
+  /// `handover_time`. The packet with it takes `transit_time` to the relay.
   [[nodiscard]] std::optional<Handover> make_handover(ServerId relay, TimePoint handover_time,
-                                                      TimePoint now) const;
+                                                      Duration transit_time, TimePoint now) const;
 
  private:
   struct Record {

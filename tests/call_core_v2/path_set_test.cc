@@ -42,7 +42,8 @@ class PathSetDevice final : public Channel::Owner {
     paths->advance(now);
     std::vector<PathId> ids;
     for (const DueCheck& check : paths->get_due_checks()) {
-      if (paths->find_snapshot(check.path, now)->kind != PathKind::kRelayed) ids.push_back(check.path);
+      if (paths->find_snapshot(check.path, now)->kind != PathKind::kRelayed)
+        ids.push_back(check.path);
     }
     return ids;
   }
@@ -59,7 +60,8 @@ class PathSetDevice final : public Channel::Owner {
   DropCounters drops;
   CoreContext context{identity->device_id, tuning, defects, random, input_clock, directory, links};
   LocalLinks links{context, {sink, sink}};
-  DirectoryClient directory{identity, links.get_sink(), random, cache, defects, drops, now, LocalLinks::get_features()};
+  DirectoryClient directory{identity, links.get_sink(),          random, cache, defects, drops,
+                            now,      LocalLinks::get_features()};
   std::optional<PathSet> paths;
 };
 
@@ -72,11 +74,13 @@ class LeaseModel {
   }
 
   void apply_random_event() {
-    device_.now += std::chrono::milliseconds(draw_index(50) == 0 ? draw_index(6000) : draw_index(30));
+    device_.now +=
+        std::chrono::milliseconds(draw_index(50) == 0 ? draw_index(6000) : draw_index(30));
     const std::size_t kind = draw_index(100);
     if (kind < 15) {
       for (const PathId id : device_.list_due_challenges())
-        challenges_.push_back({device_.paths->create_challenge(id, device_.now), {id, device_.now}});
+        challenges_.push_back(
+            {device_.paths->create_challenge(id, device_.now), {id, device_.now}});
     } else if (kind < 30) {
       answer_challenge();
     } else if (kind < 45) {
@@ -105,8 +109,9 @@ class LeaseModel {
       return LinkCandidates{
           .id = LinkId{id},
           .kind = LinkKind::kWifi,
-          .host_addresses = {parse_address(fmt::format("10.0.0.{}:1", 10 * id + 10 + draw_index(2))),
-                             parse_address(fmt::format("10.0.0.{}:2", 10 * id + 10))}};
+          .host_addresses = {
+              parse_address(fmt::format("10.0.0.{}:1", 10 * id + 10 + draw_index(2))),
+              parse_address(fmt::format("10.0.0.{}:2", 10 * id + 10))}};
     };
     device_.paths->set_peer_candidates({++version_, {make_link(0), make_link(1)}}, device_.now);
   }
@@ -128,7 +133,8 @@ class LeaseModel {
   /// Responses may be late, repeated, or forged.
   void answer_challenge() {
     if (challenges_.empty()) return;
-    auto [token, sent] = challenges_[challenges_.size() - 1 - draw_index(std::min<std::size_t>(challenges_.size(), 4))];
+    auto [token, sent] = challenges_[challenges_.size() - 1 -
+                                     draw_index(std::min<std::size_t>(challenges_.size(), 4))];
     if (draw_index(8) == 0) {
       token = ChallengeToken{generator_()};
     } else if (sent.send_time >= move_time_) {
@@ -140,7 +146,8 @@ class LeaseModel {
 
   void acknowledge_packet() {
     if (packets_.empty()) return;
-    const std::size_t number = packets_.size() - 1 - draw_index(std::min<std::size_t>(packets_.size(), 8));
+    const std::size_t number =
+        packets_.size() - 1 - draw_index(std::min<std::size_t>(packets_.size(), 8));
     record_answer(packets_[number]);
     device_.receive_payload(
         std::nullopt, {.feedback = Feedback{.largest_number = static_cast<std::uint16_t>(number),

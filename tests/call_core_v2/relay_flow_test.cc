@@ -8,7 +8,8 @@ namespace {
 constexpr TimePoint kStart{100s};
 constexpr FlowId kFlowId{7};
 constexpr RelayFlow::Packet kMedia{.is_complete = true, .has_media = true};
-constexpr RelayFlow::Packet kRequest{.is_complete = true, .has_media = true, .requests_report = true};
+constexpr RelayFlow::Packet kRequest{
+    .is_complete = true, .has_media = true, .requests_report = true};
 
 FlowReport make_report(TimePoint send_time, std::uint8_t packet_count) {
   return {.echo = make_hop_time(send_time), .packet_count = packet_count, .flow = kFlowId};

@@ -34,29 +34,49 @@ TEST(UnansweredMediaTest, LongTimeoutNeedsASlowPathAndNoDefaultVoice) {
   EXPECT_EQ(media.get_end_time(600ms), kStart + 300ms);
 }
 
+/// Returns the age that a third relay would be told 100 ms after the start.
+std::optional<Duration> find_age(const MediaLedger& ledger) {
+  const auto handover = ledger.make_handover(ServerId{3}, kDistantPast, {}, kStart + 100ms);
+  if (!handover) return std::nullopt;
+  return std::chrono::round<std::chrono::milliseconds>(handover->unanswered_age);
+}
+
 TEST(MediaLedgerTest, AnswerAtAHostAddressDoesNotVouchForThePublicAddress) {
   MediaLedger ledger;
   ledger.record_media(kPublic, std::nullopt, false, kStart);
-  EXPECT_EQ(ledger.get_end_time(kHost, kRtt), kStart + 300ms);
   ledger.record_answer(kHost, kStart + 10ms);
-  EXPECT_EQ(ledger.get_end_time(kHost, kRtt), kNever);
-  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 300ms);
-  EXPECT_EQ(ledger.get_end_time({LinkId{0}, true}, kRtt), kNever);
+  EXPECT_EQ(find_age(ledger), 100ms);
+  ledger.record_answer(kPublic, kStart + 10ms);
+  EXPECT_EQ(find_age(ledger), std::nullopt);
+}
+
+TEST(MediaLedgerTest, HandoverIncludesItsOwnTransitTime) {
+  MediaLedger ledger;
+  ledger.record_media(kHost, std::nullopt, false, kStart);
+  EXPECT_EQ(ledger.make_handover(kRelay, kDistantPast, 30ms, kStart + 100ms)->unanswered_age,
+            130ms);
+}
+
+TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
+  MediaLedger ledger;
+  ledger.record_media(kPublic, kRelay, false, kStart);
+  ledger.record_report(kRelay, {}, kStart, kStart);
+  EXPECT_EQ(find_age(ledger), 100ms);
 }
 
 TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
   MediaLedger ledger;
   ledger.record_media(kPublic, kRelay, false, kStart);
-  EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, kStart + 100ms));
+  EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, {}, kStart + 100ms));
 
-  const auto early = ledger.make_handover(kOtherRelay, kDistantPast, kStart + 100ms);
+  const auto early = ledger.make_handover(kOtherRelay, kDistantPast, {}, kStart + 100ms);
   ASSERT_TRUE(early);
   EXPECT_EQ(early->suspended_links, 0);
   EXPECT_EQ(early->unanswered_age, 100ms);
-  const auto late = ledger.make_handover(kOtherRelay, kDistantPast, kStart + 300ms);
+  const auto late = ledger.make_handover(kOtherRelay, kDistantPast, {}, kStart + 300ms);
   ASSERT_TRUE(late);
   EXPECT_EQ(late->suspended_links, 0b10);
-  EXPECT_FALSE(ledger.make_handover(kOtherRelay, kStart, kStart + 300ms));
+  EXPECT_FALSE(ledger.make_handover(kOtherRelay, kStart, {}, kStart + 300ms));
 }
 
 TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
@@ -64,13 +84,13 @@ TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
   ledger.record_media(kPublic, std::nullopt, false, kStart);
   ledger.record_media(kPublic, kRelay, false, kStart + 20ms);
   ledger.record_report(kRelay, {}, kStart + 40ms, /*handover_time=*/kStart - 1ms);
-  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 300ms);
+  EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms, kStart + 20ms);
-  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 300ms);
+  EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms, kStart + 20ms);
-  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kStart + 310ms);
+  EXPECT_EQ(find_age(ledger), 90ms);
   ledger.record_report(kRelay, {}, kStart + 40ms, kStart + 20ms);
-  EXPECT_EQ(ledger.get_end_time(kPublic, kRtt), kNever);
+  EXPECT_EQ(find_age(ledger), std::nullopt);
 }
 
 }  // namespace
