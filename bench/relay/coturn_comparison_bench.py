@@ -30,6 +30,9 @@ RELAY_DEVICE = f"relay{os.getpid()}"
 """Unique, because kernel threads of all namespaces are found by the name of their device."""
 DURATION_S = 3
 GENERATOR_THREAD_RATE = 100_000
+CALL_PACKET_RATE = 50
+FLOW_PACKET_RATES = {"socket": 50_000, "xdp": 100_000}
+"""Packets per second that are offered to one thread with the reports of calls."""
 RELAYS = ("coturn", "socket", "xdp")
 RATES = (50_000, 100_000, 200_000, 300_000)
 """Packets per second that are offered to one thread."""
@@ -107,7 +110,9 @@ def read_cpu_seconds(processes: Sequence[psutil.Process]) -> float:
     return float(sum(sum(process.cpu_times()[:2]) for process in processes))
 
 
-def measure_relay(name: str, rate: int, thread_count: int = 1) -> float:
+def measure_relay(
+    name: str, rate: int, thread_count: int = 1, *, uses_flow_packets: bool = False
+) -> float:
     """Print the figures of one run, and return the delivered packets per CPU second."""
     with tempfile.TemporaryDirectory() as directory, Lab(Path(directory)) as lab:
         relay, generator = Node(lab.sandbox, "relay"), Node(lab.sandbox, "generator")
@@ -117,6 +122,8 @@ def measure_relay(name: str, rate: int, thread_count: int = 1) -> float:
             options.append(f"--relay-xdp={RELAY_DEVICE}")
         start_server = start_coturn if name == "coturn" else start_roamlink
         server, load_options = start_server(relay, Path(directory), options)
+        if uses_flow_packets:
+            load_options += ["--flow-packets", f"--flows={rate // CALL_PACKET_RATE}"]
         processes = [server.get_system_process(), *list_receive_threads()]
         cores = sorted(os.sched_getaffinity(0))
         pin_processes(processes, cores[-thread_count:])
@@ -137,7 +144,8 @@ def measure_relay(name: str, rate: int, thread_count: int = 1) -> float:
         raise RuntimeError(f"{name} misdelivered {result['misdelivered_count']} packets")
     rate_per_core: float = result["delivered_per_s"] / core_count
     print(
-        f"{name:6} threads={thread_count} offered={result['offered_per_s'] / 1000:.0f}k"
+        f"{name:6} flow_packets={uses_flow_packets:d} threads={thread_count}"
+        f" offered={result['offered_per_s'] / 1000:.0f}k"
         f" delivered={result['delivered_per_s'] / 1000:.0f}k"
         f" within_30_ms={result['useful_per_s'] / 1000:.0f}k cores={core_count:.2f}"
         f" per_core={rate_per_core / 1000:.0f}k"
@@ -162,6 +170,9 @@ def main() -> int:
         for _ in range(arguments.rounds):
             coturn, socket, xdp = (measure_relay(name, rate) for name in RELAYS)
             print(f"  over coturn: socket {socket / coturn:.2f}, xdp {xdp / coturn:.2f}")
+    for _ in range(arguments.rounds):
+        for name, rate in FLOW_PACKET_RATES.items():
+            measure_relay(name, rate, uses_flow_packets=True)
     for thread_count in arguments.scaling_threads:
         for _ in range(arguments.rounds):
             for name, rate in SCALING_RATES.items():

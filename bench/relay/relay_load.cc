@@ -32,6 +32,7 @@ struct Options {
   std::uint32_t thread_count = 4;
   double packets_per_second = 100'000;
   double duration_s = 3;
+  bool uses_flow_packets = false;
 };
 
 struct Totals {
@@ -108,8 +109,13 @@ class LoadRun {
       }
       const std::uint32_t index = order[count++ % order.size()];
       ByteWriter writer(packet);
-      encode_packet_header({.has_media = true, .connection_id = ConnectionId{index}}, writer);
-      writer.write(now.time_since_epoch().count());
+      encode_packet_header({.has_media = true,
+                            .connection_id = ConnectionId{index},
+                            .is_frame_packet = options_.uses_flow_packets},
+                           writer);
+      // In the position of a tag, by which the relay detects duplicates.
+      ByteWriter(MutableByteView(packet).last(sizeof(Duration)))
+          .write(now.time_since_epoch().count());
       flows_[index].sender.send_datagram(relay_,
                                          protocol_.wrap_packet(flows_[index], packet, buffer));
     }
@@ -131,7 +137,8 @@ class LoadRun {
       for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
         for (const ReceivedDatagram& datagram :
              flows_[event.data.u32].receiver.receive_batch(batch)) {
-          record_packet(datagram.payload, event.data.u32, totals_[thread]);
+          record_packet(protocol_.unwrap_packet(flows_[event.data.u32], datagram.payload),
+                        event.data.u32, totals_[thread]);
         }
       }
     }
@@ -144,7 +151,7 @@ class LoadRun {
       ++totals.misdelivered_count;
       return;
     }
-    ByteReader reader(packet.subspan(get_packet_header_size(header->space)));
+    ByteReader reader(packet.last(sizeof(Duration)));
     totals.delays.push_back(read_clock() - TimePoint(Duration(reader.read<std::int64_t>())));
   }
 
@@ -188,7 +195,11 @@ Result<void> run_load(const Options& options) {
   if (!options.state_directory.empty()) {
     const Result<ServerIdentity> identity = load_server_identity(options.state_directory);
     if (!identity) return tl::unexpected(identity.error());
-    protocol = create_roamlink_protocol(*relay, identity->pool_secret);
+    const auto packet_interval = std::chrono::duration_cast<Duration>(
+        1s * (options.flow_count / options.packets_per_second));
+    protocol = options.uses_flow_packets
+                   ? create_hop_protocol(*relay, identity->pool_secret, packet_interval)
+                   : create_roamlink_protocol(*relay, identity->pool_secret);
   }
   print_line(format_json(LoadRun(options, *relay, *protocol).measure_relay()));
   return {};
@@ -206,6 +217,9 @@ int main(int argument_count, char** arguments) {
       argument_count, arguments, [&](CLI::App& app) {
         app.add_option("--relay", options.relay, "The relay's UDP address")->required();
         app.add_option("--state-dir", options.state_directory, "Its state; without it, use TURN");
+        app.add_flag("--flow-packets", options.uses_flow_packets,
+                     "Use flow packets and reports, not forward requests")
+            ->needs("--state-dir");
         app.add_option("--flows", options.flow_count, "Pairs of a sender and a receiver")
             ->check(CLI::Range(64, 9000));
         app.add_option("--threads", options.thread_count, "Sending threads, and receiving threads")

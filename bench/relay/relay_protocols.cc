@@ -2,10 +2,12 @@
 
 #include <poll.h>
 
+#include <atomic>
 #include <stdexcept>
 
 #include "crypto/random_sources.h"
 #include "crypto/route_key.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
@@ -22,23 +24,25 @@ Bytes exchange_datagram(UdpSocket& socket, const SocketAddress& relay, ByteView 
   return response;
 }
 
-class RoamlinkProtocol final : public RelayProtocol {
+class RoamlinkProtocol : public RelayProtocol {
  public:
-  RoamlinkProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret)
-      : relay_(relay), pool_secret_(pool_secret) {}
+  RoamlinkProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret,
+                   std::uint64_t features = 0)
+      : relay_(relay), pool_secret_(pool_secret), features_(features) {}
 
   void open_flow(Flow& flow, std::uint32_t index) override {
     const DeviceId device{mix_bits(index)};
-    flow.binding = {.device = device, .serial = index + 1};
+    flow.binding = {.device = device, .serial = index + 1, .features = features_};
     flow.keys = derive_pool_keys(pool_secret_, flow.binding.serial, device);
     const Bytes challenge = exchange_datagram(flow.receiver, relay_, create_request(flow));
     const std::optional<RelayMessage> message = decode_relay_message(challenge);
     if (!message) throw std::runtime_error("the relay sent a malformed challenge");
     flow.binding.cookie = std::get<BindResponse>(*message).cookie;
     const RouteTableId table{index};
+    const SymmetricKey table_key = derive_route_table_key(flow.keys.binding_key, table);
     const SealedRouteUpdate update =
-        seal_route_update(derive_route_table_key(flow.keys.binding_key, table), table,
-                          {.added = {{.connection = ConnectionId{index}}}});
+        seal_route_update(table_key, table, {.added = {{.connection = ConnectionId{index}}}});
+    flow.hop_key = derive_hop_key(table_key);
     flow.route_key = update.next_key;
     flow.binding.route_update = update.sealed;
     exchange_datagram(flow.receiver, relay_, create_request(flow));
@@ -49,7 +53,7 @@ class RoamlinkProtocol final : public RelayProtocol {
     flow.receiver.send_datagram(relay_, create_request(flow));
   }
 
-  ByteView wrap_packet(const Flow& flow, ByteView packet, DatagramBuffer& buffer) const override {
+  ByteView wrap_packet(Flow& flow, ByteView packet, DatagramBuffer& buffer) const override {
     return seal_relay_message(
         ForwardRequest{TrafficClass::kVoice,
                        make_binding_id(flow.binding.device, flow.binding.link), flow.binding.serial,
@@ -57,16 +61,65 @@ class RoamlinkProtocol final : public RelayProtocol {
         flow.keys.forwarding_key, buffer);
   }
 
+ protected:
+  [[nodiscard]] const SocketAddress& get_relay() const { return relay_; }
+
  private:
   ByteView create_request(Flow& flow) {
-    ++flow.binding.sequence;
+    ++std::atomic_ref(flow.binding.sequence);
     flow.binding.route_proof = compute_route_proof(flow.route_key, flow.binding);
     return seal_relay_message(flow.binding, flow.keys.binding_key, buffer_);
   }
 
   SocketAddress relay_;
   SymmetricKey pool_secret_;
+  std::uint64_t features_;
   DatagramBuffer buffer_{};
+};
+
+class HopProtocol final : public RoamlinkProtocol {
+ public:
+  HopProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret, Duration packet_interval)
+      : RoamlinkProtocol(relay, pool_secret, kHopFeature), packet_interval_(packet_interval) {}
+
+  ByteView wrap_packet(Flow& flow, ByteView packet, DatagramBuffer& buffer) const override {
+    if (!flow.id) {
+      const ssize_t size =
+          recv(flow.sender.get_descriptor(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      if (const auto report =
+              decode_flow_report(ByteView(buffer).first(std::max<ssize_t>(size, 0))))
+        flow.id = report->flow;
+    }
+    flow.requests_report = !flow.requests_report;
+    const HopFields fields{flow.requests_report, packet_interval_};
+    const SymmetricKey& key = flow.keys.forwarding_key;
+    if (flow.id)
+      return seal_short_flow_packet(flow.binding.device, *flow.id, fields, packet, key, buffer,
+                                    read_clock());
+    return seal_long_flow_packet({.listener = flow.binding.device,
+                                  .sender_serial = flow.binding.serial,
+                                  .fields = fields,
+                                  .packet = packet},
+                                 key, buffer, read_clock());
+  }
+
+  ByteView unwrap_packet(Flow& flow, ByteView datagram) const override {
+    const std::optional<HopTrailer> trailer =
+        open_hop_trailer(datagram, flow.hop_key, flow.binding.link);
+    if (!trailer) return datagram;
+    if (trailer->fields.requests_report) {
+      DatagramBuffer buffer;
+      const LinkReport report{.binding = make_binding_id(flow.binding.device, flow.binding.link),
+                              .echo = trailer->fields.time,
+                              .status = {.level = 1},
+                              .bind_sequence = std::atomic_ref(flow.binding.sequence)};
+      flow.receiver.send_datagram(get_relay(), seal_link_report(report, flow.hop_key, buffer));
+    }
+    return datagram.first(datagram.size() - kHopTrailerSize);
+  }
+
+ private:
+  Duration packet_interval_;
 };
 
 class TurnProtocol final : public RelayProtocol {
@@ -90,8 +143,7 @@ class TurnProtocol final : public RelayProtocol {
 
   void renew_flow(Flow& /*flow*/) override {}
 
-  ByteView wrap_packet(const Flow& /*flow*/, ByteView packet,
-                       DatagramBuffer& buffer) const override {
+  ByteView wrap_packet(Flow& /*flow*/, ByteView packet, DatagramBuffer& buffer) const override {
     ByteWriter writer(buffer);
     writer.write(kChannel, 2);
     writer.write(packet.size(), 2);
@@ -129,6 +181,12 @@ class TurnProtocol final : public RelayProtocol {
 std::unique_ptr<RelayProtocol> create_roamlink_protocol(const SocketAddress& relay,
                                                         const SymmetricKey& pool_secret) {
   return std::make_unique<RoamlinkProtocol>(relay, pool_secret);
+}
+
+std::unique_ptr<RelayProtocol> create_hop_protocol(const SocketAddress& relay,
+                                                   const SymmetricKey& pool_secret,
+                                                   Duration packet_interval) {
+  return std::make_unique<HopProtocol>(relay, pool_secret, packet_interval);
 }
 
 std::unique_ptr<RelayProtocol> create_turn_protocol(const SocketAddress& relay) {
