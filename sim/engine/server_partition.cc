@@ -1,6 +1,7 @@
 #include "sim/engine/server_partition.h"
 
 #include "sim/world/utc_clock.h"
+#include "wire/hop_messages.h"
 #include "wire/registry_messages.h"
 #include "wire/relay_messages.h"
 
@@ -11,6 +12,9 @@ namespace {
 constexpr std::size_t kSocketBufferSize = 5000;
 /// The size of one `recvmmsg` batch.
 constexpr std::size_t kRegistryBatchSize = 64;
+/// The part of `relay_datagram_cost` that is for sending. With it, a flow packet and its reports
+/// cost 1.34 times a forward request, as on real sockets (docs/relay.md).
+constexpr int kSendCostPercent = 60;
 constexpr Duration kMinTimerInterval = 10us;
 
 /// An old disk is a backup from halfway between the start of the run and the crash.
@@ -119,8 +123,12 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
     record_drop(datagram, DropCause::kServerOverloaded, now_);
     return;
   }
-  idle_time = std::max(idle_time, now_) + pool_.relay_datagram_cost;
-  add_to_bucket(record_.relay_cpu, now_, pool_.relay_datagram_cost);
+  idle_time = std::max(idle_time, now_);
+  const auto charge_relay = [&](Duration cost) {
+    idle_time += cost;
+    add_to_bucket(record_.relay_cpu, now_, cost);
+  };
+  charge_relay(pool_.relay_datagram_cost);
 
   if (const Duration max_error = get_world().scenario.server_clock_error; max_error != Duration{}) {
     relay_->set_wall_clock(
@@ -130,12 +138,13 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
                           queue_delay);
   const std::size_t packet_count = relay_tracker_.begin_input(datagram, now_);
-  if (packet_count > 1) {
-    const Duration copy_cost = static_cast<int>(packet_count - 1) * pool_.relay_datagram_cost;
-    idle_time += copy_cost;
-    add_to_bucket(record_.relay_cpu, now_, copy_cost);
-  }
-  drain_relay(idle_time);
+  if (packet_count > 1)
+    charge_relay(static_cast<int>(packet_count - 1) * pool_.relay_datagram_cost);
+  const int output_count = drain_relay(idle_time);
+  // The cost of a datagram includes one output.
+  const std::optional<GatewayEnvelope> envelope = decode_gateway_envelope(datagram.payload);
+  if (is_hop_message(envelope ? envelope->datagram : datagram.payload))
+    charge_relay((output_count - 1) * pool_.relay_datagram_cost * kSendCostPercent / 100);
   const auto [dropped, is_duplicate] = relay_tracker_.end_input(now_);
   if (is_duplicate) get_trace().add_datagram(datagram, std::nullopt, now_);
   if (pool_.forwards_without_proof)
@@ -159,7 +168,8 @@ void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_fo
   }
 }
 
-void ServerPartition::drain_relay(RunTime send_time) {
+int ServerPartition::drain_relay(RunTime send_time) {
+  int output_count = 0;
   while (const std::optional<RelayOutput> output = relay_->poll_datagram(read_clock())) {
     DatagramOrigin origin =
         relay_tracker_.match_output(output->payload, send_time, now_)
@@ -169,7 +179,9 @@ void ServerPartition::drain_relay(RunTime send_time) {
         record_.relay_bytes, now_,
         output->payload.size() + get_ip_overhead(output->flow.remote.get_family()));
     send_datagram(ServerPort::kRelay, output->flow.remote, origin, output->payload, send_time);
+    ++output_count;
   }
+  return output_count;
 }
 
 void ServerPartition::run_registry() {

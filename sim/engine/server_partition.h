@@ -47,7 +47,8 @@ class ServerPartition final : public Partition {
 
   /// Acts as a relay that takes the source of any bind request for proven.
   void forward_without_proof(const Datagram& datagram, bool is_forwarded);
-  void drain_relay(RunTime send_time);
+  /// Returns the number of datagrams that it sent.
+  int drain_relay(RunTime send_time);
   void send_datagram(ServerPort port, const SocketAddress& remote, const DatagramOrigin& origin,
                      ByteView payload, RunTime send_time);
   [[nodiscard]] bool is_cut_off(const SocketAddress& remote, Direction direction) const;
