@@ -41,6 +41,7 @@ class FileChannel final : public PeerChannel {
     Duration cost{};
     bool is_local = false;
     bool is_congested = false;
+    bool has_shortage = false;
   };
   using Options = absl::InlinedVector<Option, 4>;
 
