@@ -57,8 +57,13 @@ void Channel::send_close(TimePoint now) {
 }
 
 void Channel::handle_candidate_change(CandidateChange change, TimePoint now) {
-  implementation_->paths_.handle_local_change(now);
-  if (change >= CandidateChange::kReturn) implementation_->liveness_.expedite_attempt();
+  Implementation& self = *implementation_;
+  self.paths_.handle_local_change(now);
+  if (change < CandidateChange::kReturn) return;
+  self.liveness_.expedite_attempt();
+  // If the link has no spare budget, or the packet is lost, the next keepalive carries them.
+  if (const auto path = self.has_sessions() ? self.paths_.find_control_path(now) : std::nullopt)
+    self.builder_.mark_field(v2::DueField::kCandidates, *path, v2::Priority::kExploration, now);
 }
 
 void Channel::handle_link_update(LinkId id) {

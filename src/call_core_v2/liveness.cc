@@ -150,7 +150,10 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const Priority priority = select_priority(demand, now);
   attempt_time_ = now;
   // An earlier attempt that still waits for the egress takes the new priority.
-  if (!demand.reply_path && builder_.raise_challenge_priority(priority)) return;
+  if (!demand.reply_path && builder_.raise_challenge_priority(priority)) {
+    if (attempt_count_ <= 1) check_time_ = now;
+    return;
+  }
   std::optional<PathId> path = demand.reply_path;
   if (!has_check()) {
     check_time_ = now;

@@ -44,6 +44,10 @@ PathKind classify_pair(const LocalLink& link, const SocketAddress& address, Pair
   return is_private || priority == PairPriority::kHigh ? PathKind::kLocal : PathKind::kDirect;
 }
 
+std::size_t get_family_index(const SocketAddress& address) {
+  return address.get_family() == AddressFamily::kIpv4 ? 0 : 1;
+}
+
 void forget_failures(Path& path) {
   path.challenge_count = 0;
   if (path.state != PathState::kFailed) return;
@@ -158,15 +162,19 @@ void PathTable::update_paths() {
 
 void PathTable::apply_local_change(const LocalLink& link) {
   const auto& mappings = link.candidates.reflexive_addresses;
-  const LocalEnd current{absl::HashOf(link.config.addresses),
-                         mappings.empty() ? 0 : absl::HashOf(mappings), link.get_id(),
-                         link.is_silent()};
+  LocalEnd current{{}, mappings.empty() ? 0 : absl::HashOf(mappings), link.get_id(), link.is_silent()};
+  for (const SocketAddress& address : link.config.addresses)
+    current.address_hashes.at(get_family_index(address)) = absl::HashOf(address);
   auto* const stored = std::ranges::find(local_ends_, current.link, &LocalEnd::link);
   if (stored == local_ends_.end()) return local_ends_.push_back(current);
   const LocalEnd previous = std::exchange(*stored, current);
-  if (previous.address_hash != current.address_hash) {
+  if (previous.address_hashes != current.address_hashes) {
     // A lease holds for one source address. New paths have new ids, so no old challenge counts.
-    remove_paths([&](const Path& path) { return path.link == current.link && !path.is_relayed(); });
+    remove_paths([&](const Path& path) {
+      if (path.link != current.link || path.is_relayed()) return false;
+      const std::size_t index = get_family_index(path.get_address());
+      return previous.address_hashes.at(index) != current.address_hashes.at(index);
+    });
     retry_link(current.link);
   } else if ((current.mapping_hash != 0 && current.mapping_hash != previous.mapping_hash) ||
              (previous.is_silent && !current.is_silent)) {

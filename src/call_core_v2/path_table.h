@@ -48,7 +48,8 @@ class PathTable {
  private:
   /// What was last seen of a local link, to detect its changes.
   struct LocalEnd {
-    std::size_t address_hash = 0;
+    /// Of the link's IPv4 and IPv6 address.
+    std::array<std::size_t, 2> address_hashes{};
     std::size_t mapping_hash = 0;  ///< 0 without a reflexive address.
     LinkId link{};
     bool is_silent = false;

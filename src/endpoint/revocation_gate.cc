@@ -15,6 +15,8 @@ constexpr Duration kConfirmationLifetime = 1s;
 constexpr Duration kDownloadTimeout = 30s;
 // Without a pool, only a longer pause costs another timeout.
 constexpr Duration kTimeoutLifetime = 30s;
+// A connection with sessions advances more often than this, unless the process is paused.
+constexpr Duration kMaxAdvanceInterval = 8s;
 // A challenge, a proof and the repetition of a lost request.
 constexpr int kRoundTripCount = 3;
 // Divides every timeout, so that it also serves as their timer.
@@ -81,7 +83,7 @@ void RevocationGate::handle_release() {
 bool RevocationGate::advance(bool has_confirmed_path, TimePoint now) {
   if (!has_outgoing_transfers_) return false;
   const bool is_reachable = has_confirmed_path || !channel_.get_file_paths(now).empty();
-  is_in_use_ &= is_reachable;
+  is_in_use_ &= is_reachable && now - use_time_ <= kMaxAdvanceInterval;
   const bool is_open = apply_expiry(now) || try_open(now);
   is_in_use_ = is_reachable;
   if (is_in_use_) use_time_ = now;
