@@ -33,6 +33,11 @@ class TimerHeap {
     store_node(node, node < nodes_[position] ? sift_up(node, position) : sift_down(node, position));
   }
 
+  /// Moves the timer `index` to `timeout` if that is earlier. Precondition: it was set before.
+  void shorten_timeout(std::uint32_t index, TimePoint timeout) {
+    set_timeout(index, std::min(timeout, nodes_[positions_[index]].first));
+  }
+
   /// Stops the earliest timer and returns its index, if it is due at `now`.
   [[nodiscard]] std::optional<std::uint32_t> pop_due_timer(TimePoint now) {
     if (get_next_timeout() > now) return std::nullopt;

@@ -98,6 +98,9 @@ class Channel {
 
   // Changes of the device, and what it learns about the peer.
 
+  /// Returns whether the `advance` after a change of the device's links may wait for about a
+  /// second, because nothing is being sent or received.
+  [[nodiscard]] bool can_defer_advance() const;
   /// `change` is the result of `LocalLinks::advance`, and not `kNone`.
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// Retries the failed paths of the link `id`, after `LocalLinks::update_link`.

@@ -35,6 +35,9 @@ TimePoint Channel::get_next_timeout() const { return implementation_->get_next_t
 
 void Channel::send_close(TimePoint now) { implementation_->send_close(now); }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): the interface is shared.
+bool Channel::can_defer_advance() const { return false; }
+
 void Channel::handle_candidate_change(CandidateChange change, TimePoint now) {
   implementation_->get_paths().handle_candidate_change(change, now);
 }

@@ -56,19 +56,19 @@ void Channel::send_close(TimePoint now) {
   for (const PathId path : paths) self.builder_.send_close(path, now);
 }
 
+bool Channel::can_defer_advance() const {
+  const Implementation& self = *implementation_;
+  return !self.has_transfers_ && !self.has_voice(self.advance_time_) && !self.is_connecting();
+}
+
 void Channel::handle_candidate_change(CandidateChange change, TimePoint now) {
-  Implementation& self = *implementation_;
-  self.paths_.handle_local_change(now);
-  if (change < CandidateChange::kReturn) return;
-  self.liveness_.expedite_attempt();
-  // If the link has no spare budget, or the packet is lost, the next keepalive carries them.
-  if (const auto path = self.has_sessions() ? self.paths_.find_control_path(now) : std::nullopt)
-    self.builder_.mark_field(v2::DueField::kCandidates, *path, v2::Priority::kExploration, now);
+  implementation_->local_change_ = std::max(implementation_->local_change_, change);
+  if (!can_defer_advance()) implementation_->apply_local_changes(now);
 }
 
 void Channel::handle_link_update(LinkId id) {
-  implementation_->paths_.handle_link_update(id);
-  implementation_->liveness_.expedite_attempt();
+  implementation_->updated_links_ |= 1U << to_underlying(id);
+  if (!can_defer_advance()) implementation_->apply_local_changes(implementation_->advance_time_);
 }
 
 void Channel::handle_link_removal(LinkId id) {

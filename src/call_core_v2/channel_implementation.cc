@@ -1,6 +1,7 @@
 #include "call_core_v2/channel_implementation.h"
 
 #include <algorithm>
+#include <bit>
 #include <cassert>
 #include <utility>
 
@@ -34,6 +35,18 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
     paths_.add_hint(route->remote, route->link);
 }
 
+void Channel::Implementation::apply_local_changes(TimePoint now) {
+  const CandidateChange change = std::exchange(local_change_, CandidateChange::kNone);
+  if (change >= CandidateChange::kReturn || updated_links_ != 0) liveness_.expedite_attempt();
+  for (; updated_links_ != 0; updated_links_ &= updated_links_ - 1)
+    paths_.handle_link_update(static_cast<LinkId>(std::countr_zero(updated_links_)));
+  if (change != CandidateChange::kNone) paths_.handle_local_change(now);
+  if (change < CandidateChange::kReturn || !has_sessions()) return;
+  // If the link has no spare budget, or the packet is lost, the next keepalive carries them.
+  if (const std::optional<PathId> path = paths_.find_control_path(now))
+    builder_.mark_field(DueField::kCandidates, *path, Priority::kExploration, now);
+}
+
 Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacket& packet,
                                                              TimePoint now) {
   assert(packet.header.space == PacketSpace::kRealtime);
@@ -41,6 +54,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   std::optional<v2::PeerState> state = payload ? v2::decode_peer_state(*payload) : std::nullopt;
   if (!state || payload->frames.empty() == packet.header.has_media) return PacketResult::kMalformed;
   if (payload->closes_connection) return PacketResult::kClosesConnection;
+  apply_local_changes(now);
   const std::optional<PeerTime> send_time = clock_.handle_payload(packet, *payload, now);
   if (!send_time) return PacketResult::kAccepted;
 
@@ -140,20 +154,26 @@ std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint no
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 
-v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
-  const std::optional<PathId> primary = sender_.get_plan().primary;
-  const auto has_primary = [&] {
-    const auto path = primary ? paths_.find_snapshot(*primary, now) : std::nullopt;
-    return path && is_working(*path);
-  };
+bool Channel::Implementation::is_connecting() const {
+  return !liveness_.has_confirmed_path_before() ||
+         std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting);
+}
+
+bool Channel::Implementation::lacks_path(TimePoint now) const {
   const auto is_down = [](const v2::LinkSnapshot& link) {
     return link.state == v2::LinkState::kDown;
   };
+  // A link is down if no relay answers on it, and a direct path may still work.
+  if (!is_talking(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
+  const std::optional<PathId> primary = sender_.get_plan().primary;
+  const auto path = primary ? paths_.find_snapshot(*primary, now) : std::nullopt;
+  return !path || !is_working(*path);
+}
+
+v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
   return {.has_sessions = has_sessions(),
-          .needs_path = is_talking(now) || !liveness_.has_confirmed_path_before() ||
-                        std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting),
-          .lacks_path = (is_talking(now) && !has_primary()) ||
-                        std::ranges::all_of(links_.get_snapshots(), is_down),
+          .needs_path = is_talking(now) || is_connecting(),
+          .lacks_path = lacks_path(now),
           .check = get_check_priority(now),
           .reply_path = reply_path_};
 }
@@ -172,6 +192,7 @@ void Channel::Implementation::mark_due_checks(TimePoint now) {
 }
 
 void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
+  apply_local_changes(now);
   if (state_.update_call_list(now)) liveness_.expedite_attempt();
   const v2::Activity activity = is_talking(now)  ? v2::Activity::kTalking
                                 : has_transfers_ ? v2::Activity::kTransferring

@@ -39,6 +39,8 @@ class Channel::Implementation final : v2::FieldProvider {
                   TimePoint now) override;
   void stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) override;
 
+  /// A silent connection applies the changes of the device's links only when it next runs.
+  void apply_local_changes(TimePoint now);
   void reply_to_payload(const RealtimePayload& payload, PathId reverse_path, TimePoint now);
   void mark_due_checks(TimePoint now);
   [[nodiscard]] v2::Liveness::Demand get_demand(TimePoint now) const;
@@ -46,6 +48,8 @@ class Channel::Implementation final : v2::FieldProvider {
   [[nodiscard]] bool may_announce_candidates() const;
   [[nodiscard]] bool is_talking(TimePoint now) const { return now < talk_end_time_; }
   [[nodiscard]] bool has_voice(TimePoint now) const;
+  [[nodiscard]] bool is_connecting() const;
+  [[nodiscard]] bool lacks_path(TimePoint now) const;
   [[nodiscard]] bool has_sessions() const { return has_transfers_ || !calls_.is_empty(); }
   /// Returns zero without calls.
   [[nodiscard]] Duration get_min_deadline() const;
@@ -59,6 +63,8 @@ class Channel::Implementation final : v2::FieldProvider {
   ResetToken peer_reset_token_;
   std::uint32_t peer_serial_;
   bool has_transfers_ = false;
+  CandidateChange local_change_ = CandidateChange::kNone;
+  LinkMask updated_links_ = 0;
   /// The way back to the last challenge since the last advance, unless that came with a response.
   std::optional<PathId> reply_path_;
   TimePoint talk_end_time_ = kDistantPast;

@@ -21,6 +21,8 @@ struct BudgetRule {
 constexpr BudgetRule kRecoveryRule{2000, 100, 2};
 // A connection's keepalive needs about 15 bytes per second.
 constexpr BudgetRule kUpkeepRule{200, 50, 0.5};
+// About 100 packets, whose answers delay a frame by a few milliseconds at most.
+constexpr double kMaxBurstSize = 10000;
 // After a move, the link is left to the calls of all devices that have moved to it.
 constexpr Duration kUpkeepPause = 2s;
 constexpr Duration kExplorationPause = 10s;
@@ -34,7 +36,7 @@ TokenBucket create_budget(const BudgetRule& rule) {
 void scale_budget(TokenBucket& budget, const BudgetRule& rule, std::size_t connection_count,
                   TimePoint now) {
   const double rate = rule.get_rate(connection_count);
-  budget.set_limits(rate, rate * rule.burst_s, now);
+  budget.set_limits(rate, std::min(rate * rule.burst_s, kMaxBurstSize), now);
 }
 
 }  // namespace

@@ -131,7 +131,7 @@ TimePoint Liveness::get_attempt_time(const Demand& demand) const {
   if (has_check()) return attempt_time_ + get_retry_interval(demand);
   if (demand.check || needs_answer_) return attempt_time_ + kMinAttemptInterval;
   // The sender's probes go first, and usually find a path.
-  if (demand.lacks_path) return std::max(recovery_time_, attempt_time_) + kMinAttemptInterval;
+  if (demand.lacks_path && demand.needs_path) return std::max(recovery_time_, attempt_time_) + kMinAttemptInterval;
   return get_keepalive_time();
 }
 
@@ -164,8 +164,12 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const std::uint32_t index = attempt_count_++;
   if (path) return mark_challenge(*path, priority, now);
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);
-  for (const std::optional<PathId> each : {select_in_turn(paths, index, is_relayed),
-                                           select_in_turn(paths, index, std::not_fn(is_relayed))}) {
+  // PathSet retries the direct paths over the Internet by itself, though more rarely.
+  const auto is_direct = [priority](const PathSnapshot& each) {
+    return priority == Priority::kRecovery ? !is_relayed(each) : each.kind == PathKind::kLocal;
+  };
+  for (const std::optional<PathId> each :
+       {select_in_turn(paths, index, is_relayed), select_in_turn(paths, index, is_direct)}) {
     if (each) mark_challenge(*each, priority, now);
   }
 }

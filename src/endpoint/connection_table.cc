@@ -65,6 +65,21 @@ void ConnectionTable::request_advance(std::uint32_t index) {
   if (!std::exchange(entries_[index].is_requested, true)) requested_indices_.push_back(index);
 }
 
+void ConnectionTable::schedule_advances(TimePoint now) {
+  // Several times the cost of an advance and of the packet that it may send.
+  constexpr Duration kSpacing = 100us;
+  TimePoint time = now;
+  for (const Connection* connection : list_connections()) {
+    const Channel* channel = connection->get_channel();
+    const std::uint32_t index = connection->get_table_index();
+    if (channel == nullptr || entries_[index].is_requested || !channel->can_defer_advance()) {
+      request_advance(index);
+    } else {
+      timers_.shorten_timeout(index, std::exchange(time, time + kSpacing));
+    }
+  }
+}
+
 void ConnectionTable::advance(TimePoint now) {
   while (const std::optional<std::uint32_t> index = timers_.pop_due_timer(now)) {
     request_advance(*index);

@@ -66,6 +66,9 @@ class ConnectionTable {
   void request_advance(const Connection& connection) {
     request_advance(connection.get_table_index());
   }
+  /// Requests an advance of all connections. Those that can wait advance one after the other, so
+  /// that thousands of silent connections do not delay the frames of the others.
+  void schedule_advances(TimePoint now);
   [[nodiscard]] bool has_requests() const { return !requested_indices_.empty(); }
   /// Advances the requested and the due connections, and deletes those that have finished.
   void advance(TimePoint now);

@@ -107,7 +107,9 @@ void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
   if (link != nullptr && keeps_paths(link->config, config)) {
     has_link_change_ |= link->config.addresses != config.addresses;
     links_.update_link(id, config, now);
-    update_connections([&](Connection& connection) { connection.handle_link_update(id, now); });
+    for (Connection* connection : connections_.list_connections())
+      connection->handle_link_update(id, now);
+    connections_.schedule_advances(now);
     return;
   }
   if (link != nullptr) remove_link(id, now);
@@ -117,9 +119,10 @@ void Device::add_link(LinkId id, const LinkConfig& config, TimePoint now) {
 
 void Device::remove_link(LinkId id, TimePoint now) {
   if (links_.find_link(id) == nullptr) return;
-  update_connections([id](Connection& connection) {
-    if (Channel* channel = connection.get_channel()) channel->handle_link_removal(id);
-  });
+  for (Connection* connection : connections_.list_connections()) {
+    if (Channel* channel = connection->get_channel()) channel->handle_link_removal(id);
+  }
+  connections_.schedule_advances(now);
   links_.remove_link(id, now);
 }
 
@@ -193,8 +196,9 @@ void Device::process_candidate_change(TimePoint now) {
   gateway_.request_review();
   publisher_.handle_candidate_change(has_link_change || change == CandidateChange::kReachability,
                                      now);
-  update_connections(
-      [&](Connection& connection) { connection.handle_candidate_change(change, now); });
+  for (Connection* connection : connections_.list_connections())
+    connection->handle_candidate_change(change, now);
+  connections_.schedule_advances(now);
 }
 
 void Device::advance_connections(TimePoint now) {
