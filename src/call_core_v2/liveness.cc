@@ -131,7 +131,8 @@ TimePoint Liveness::get_attempt_time(const Demand& demand) const {
   if (has_check()) return attempt_time_ + get_retry_interval(demand);
   if (demand.check || needs_answer_) return attempt_time_ + kMinAttemptInterval;
   // The sender's probes go first, and usually find a path.
-  if (demand.lacks_path && demand.needs_path) return std::max(recovery_time_, attempt_time_) + kMinAttemptInterval;
+  if (demand.lacks_path && demand.needs_path)
+    return std::max(recovery_time_, attempt_time_) + kMinAttemptInterval;
   return get_keepalive_time();
 }
 

@@ -162,7 +162,8 @@ void PathTable::update_paths() {
 
 void PathTable::apply_local_change(const LocalLink& link) {
   const auto& mappings = link.candidates.reflexive_addresses;
-  LocalEnd current{{}, mappings.empty() ? 0 : absl::HashOf(mappings), link.get_id(), link.is_silent()};
+  LocalEnd current{
+      {}, mappings.empty() ? 0 : absl::HashOf(mappings), link.get_id(), link.is_silent()};
   for (const SocketAddress& address : link.config.addresses)
     current.address_hashes.at(get_family_index(address)) = absl::HashOf(address);
   auto* const stored = std::ranges::find(local_ends_, current.link, &LocalEnd::link);
