@@ -19,22 +19,19 @@ Duration get_feedback_delay(const PathSnapshot& path) {
 
 }  // namespace
 
-ServerId FanOutRoute::select_first_relay(const PathSnapshot& path, ServerId copying_relay,
-                                         bool is_primary, TimePoint now) {
-  if (now >= feedback_deadline_) avoid_hop(now);
-  const ServerId own_relay = std::get<ServerId>(path.far_end);
-  const bool is_avoided =
-      avoided_relay_ == copying_relay && now - avoidance_time_ < kAvoidanceDuration;
-  const ServerId relay = is_avoided ? own_relay : copying_relay;
-  if (!is_primary) return relay;
+bool FanOutRoute::avoids_relay(ServerId copying_relay, TimePoint now) const {
+  return avoided_relay_ == copying_relay && now - avoidance_time_ < kAvoidanceDuration;
+}
+
+void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now) {
   feedback_delay_ = get_feedback_delay(path);
-  const std::optional<ServerId> hop = relay == own_relay ? std::nullopt : std::optional(relay);
+  const std::optional<ServerId> hop =
+      first_relay == std::get<ServerId>(path.far_end) ? std::nullopt : std::optional(first_relay);
   if (std::exchange(first_relay_, hop) != hop) {
     change_time_ = now;
     confirmation_time_ = kDistantPast;
     feedback_deadline_ = kNever;
   }
-  return relay;
 }
 
 bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
@@ -49,18 +46,20 @@ void FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now)
   const Feedback& feedback = payload.feedback.value();
   // Frames are overdue or late. Soon after a change, that concerns the earlier hop.
   if (payload.is_urgent || feedback.packing_slack == Duration{}) {
-    if (now - change_time_ > feedback_delay_) avoid_hop(now);
+    if (now - change_time_ > feedback_delay_) feedback_deadline_ = now;
   } else if (!feedback.arrivals.empty()) {
     confirmation_time_ = now;
     feedback_deadline_ = kNever;
   }
 }
 
-void FanOutRoute::avoid_hop(TimePoint now) {
+FanOutRoute::Doubt FanOutRoute::poll_doubt(TimePoint now) {
+  if (now < feedback_deadline_) return Doubt::kNone;
   feedback_deadline_ = kNever;
-  if (!first_relay_) return;
+  if (!first_relay_) return Doubt::kPath;
   avoided_relay_ = first_relay_;
   avoidance_time_ = now;
+  return Doubt::kHop;
 }
 
 }  // namespace roamlink::v2

@@ -11,18 +11,25 @@ namespace roamlink::v2 {
 /// listener's relay. No report covers that hop, so the listener's feedback must confirm it.
 class FanOutRoute {
  public:
-  /// Returns the relay to which the packet for the relayed `path` goes: `copying_relay`, unless its
-  /// hop is in doubt.
-  [[nodiscard]] ServerId select_first_relay(const PathSnapshot& path, ServerId copying_relay,
-                                            bool is_primary, TimePoint now);
+  enum class Doubt : std::uint8_t {
+    kNone,
+    kHop,   ///< The hop, which is avoided from now on, or the listener's relay.
+    kPath,  ///< The packets took no hop, so the listener's relay or its bindings there.
+  };
+
+  /// Returns whether the hop from `copying_relay` has recently failed.
+  [[nodiscard]] bool avoids_relay(ServerId copying_relay, TimePoint now) const;
+  /// Records a packet for the primary `path` whose request goes to `first_relay`.
+  void record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now);
   /// Returns whether the next packet must request feedback, and records that it does.
   [[nodiscard]] bool request_feedback(const PathSnapshot& path, TimePoint now);
   /// Precondition: `payload` has feedback.
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
 
- private:
-  void avoid_hop(TimePoint now);
+  /// Returns and clears what must be checked because the listener misses frames.
+  [[nodiscard]] Doubt poll_doubt(TimePoint now);
 
+ private:
   std::optional<ServerId> first_relay_;  ///< Of the last primary packet, if it took a hop.
   std::optional<ServerId> avoided_relay_;
   TimePoint avoidance_time_ = kDistantPast;

@@ -96,7 +96,7 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
     path.serves_calls = silence < kCallMemory;
-    path.limits_voice = option.has_shortage && silence < kMaxTalkPause;
+    path.limits_voice = option.is_congested && silence < kMaxTalkPause;
     const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
     path.move_time = link.move_time;
     if (option.is_local || !link.uplink.file_bytes_per_s) continue;
@@ -159,7 +159,7 @@ void FileChannel::add_option(const PathSnapshot& path, const LinkCandidates* rem
                    std::min<std::size_t>(config.mtu, kMaxPacketSize) - overhead_size},
       .cost = get_cost(path, id, now),
       .is_local = path.kind == PathKind::kLocal,
-      .is_congested = path.is_congested, .has_shortage = path.level < 0};
+      .is_congested = path.is_congested};
   auto* const same_pair = std::ranges::find_if(options, [&](const Option& other) {
     return other.path.local_link == path.link && other.path.remote_link == remote_link;
   });

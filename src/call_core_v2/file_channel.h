@@ -41,7 +41,6 @@ class FileChannel final : public PeerChannel {
     Duration cost{};
     bool is_local = false;
     bool is_congested = false;
-    bool has_shortage = false;
   };
   using Options = absl::InlinedVector<Option, 4>;
 

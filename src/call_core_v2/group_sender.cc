@@ -17,10 +17,6 @@ constexpr std::size_t kSmallContentSize = 576 - kIpv6UdpHeaderSize - kMaxFanOutH
 constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
 constexpr std::size_t kMaxEntrySize = 17 + kMaxTrailerSize;
 
-// The listeners' relays get one probe in this time, and a packet of three frames may bring three.
-constexpr Duration kProbeSpacing = 20ms;
-constexpr int kMaxProbeBurst = 3;
-constexpr Duration kListenerCountLifetime = 1s;
 // More than the servers of one site differ by.
 constexpr Duration kMaxDetour = 15ms;
 
@@ -73,9 +69,8 @@ ByteView GroupSender::seal_packet(const MemberCall& member, const RealtimePayloa
 
 std::optional<ServerId> GroupSender::select_relay(LinkId link, ServerId listener_relay,
                                                   TimePoint now) {
-  CopyingRelay& relay = relays_.try_emplace(link, context_, links_, link).first->second;
-  relay.advance(now);
-  const std::optional<ServerId> copying_relay = relay.select_relay(now);
+  RelayProber& prober = probers_.try_emplace(link, context_, links_, link).first->second;
+  const std::optional<ServerId> copying_relay = prober.select_copying_relay(now);
   if (!copying_relay) return std::nullopt;
   const LinkMonitor& monitor = links_.get_monitor(link);
   const Duration detour =
@@ -83,7 +78,8 @@ std::optional<ServerId> GroupSender::select_relay(LinkId link, ServerId listener
   return detour > kMaxDetour ? listener_relay : *copying_relay;
 }
 
-void GroupSender::add_packet(ByteView packet, const Destination& destination) {
+void GroupSender::add_packet(ByteView packet, const Destination& destination, TimePoint now) {
+  probers_.at(destination.link).record_use(destination.relay, now);
   const SharedPacket parts = decode_shared_packet(packet).value();
   std::array<std::uint8_t, kMaxEntrySize> buffer{};
   ByteWriter writer(buffer);
@@ -107,51 +103,44 @@ void GroupSender::add_packet(ByteView packet, const Destination& destination) {
   }
   request->entries.insert(request->entries.end(), entry.begin(), entry.end());
   request->listeners.push_back(destination.listener);
+  if (destination.avoids_copying_relay) ++request->avoiding_count;
   request->has_primary |= destination.is_primary;
 }
 
-bool GroupSender::reserve_probe(LinkId link, TimePoint probe_time, TimePoint now) {
-  const LinkSnapshot* snapshot = links_.find_snapshot(link);
-  const Duration spacing = snapshot != nullptr && snapshot->uplink.is_congested
-                               ? kProbeSpacing * (kMaxRequestInterval / kPrimaryRequestInterval)
-                               : kProbeSpacing;
-  const Duration interval =
-      std::max(kPrimaryRequestInterval, static_cast<int>(listener_count_) * spacing);
-  if (now < next_probe_time_ || !is_request_due(interval, now - probe_time)) return false;
-  next_probe_time_ = std::max(next_probe_time_, now - (kMaxProbeBurst - 1) * spacing) + spacing;
-  return true;
+void GroupSender::request_probe(LinkId link, ServerId relay) {
+  if (const auto entry = probers_.find(link); entry != probers_.end())
+    entry->second.request_probe(relay);
+}
+
+PathState GroupSender::get_relay_state(LinkId link, ServerId relay, TimePoint now) const {
+  const auto entry = probers_.find(link);
+  return entry == probers_.end() ? PathState::kUnvalidated : entry->second.get_state(relay, now);
 }
 
 void GroupSender::remove_link(LinkId link) {
-  relays_.erase(link);
+  probers_.erase(link);
   std::erase_if(requests_, [link](const Request& request) { return request.link == link; });
 }
 
-void GroupSender::check_relay(LinkId link, CopyingRelay& relay, TimePoint now) {
+void GroupSender::check_relays(LinkId link, RelayProber& prober, TimePoint now) {
+  prober.advance(now);
   std::size_t listener_count = 0;
-  std::size_t copied_count = 0;
+  std::size_t avoiding_count = 0;
   bool is_primary = false;
   for (const Request& request : requests_) {
     if (request.link != link) continue;
     listener_count += request.listeners.size();
-    if (request.relay == relay.select_relay(now)) copied_count += request.listeners.size();
+    avoiding_count += request.avoiding_count;
     is_primary |= request.has_primary;
   }
   if (listener_count == 0) return;
-  if (listener_count >= listener_count_ || now - listener_count_time_ > kListenerCountLifetime) {
-    listener_count_ = listener_count;
-    listener_count_time_ = now;
-  }
-  relay.send_probe(is_primary, now);
-  if (2 * (listener_count - copied_count) > listener_count_) relay.reject_relay(now);
+  prober.send_probes(is_primary, now);
+  if (avoiding_count > 1 && 2 * avoiding_count > listener_count) prober.reject_copying_relay(now);
 }
 
 void GroupSender::flush_packets(TimePoint now) {
   // The probes go first, so that the time for which a request occupies the link is no queue.
-  for (auto& [link, relay] : relays_) {
-    relay.advance(now);
-    check_relay(link, relay, now);
-  }
+  for (auto& [link, prober] : probers_) check_relays(link, prober, now);
   std::ranges::stable_partition(requests_, &Request::has_primary);
   for (const Request& request : requests_) send_request(request);
   requests_.clear();
@@ -172,7 +161,8 @@ void GroupSender::send_request(const Request& request) {
 
 TimePoint GroupSender::get_next_timeout() const {
   TimePoint timeout = requests_.empty() ? kNever : kDistantPast;
-  for (const auto& [link, relay] : relays_) timeout = std::min(timeout, relay.get_next_timeout());
+  for (const auto& [link, prober] : probers_)
+    timeout = std::min(timeout, prober.get_next_timeout());
   return timeout;
 }
 

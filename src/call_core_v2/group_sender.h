@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "call/member_call.h"
-#include "call_core_v2/copying_relay.h"
+#include "call_core_v2/relay_prober.h"
 #include "crypto/packet_protector.h"
 #include "crypto/relay_authentication.h"
 #include "wire/realtime_payload.h"
@@ -24,6 +24,7 @@ class GroupSender {
     ServerId first_relay{};
     bool needs_recent_proof = false;
     bool is_primary = false;
+    bool avoids_copying_relay = false;  ///< The hop from it has failed for this listener.
   };
 
   /// Only stores its arguments, which must outlive it.
@@ -37,10 +38,11 @@ class GroupSender {
   [[nodiscard]] std::optional<ServerId> select_relay(LinkId link, ServerId listener_relay,
                                                      TimePoint now);
   /// Precondition: `packet` is a result of `seal_packet`.
-  void add_packet(ByteView packet, const Destination& destination);
-  /// Returns whether a listener whose relay was last probed at `probe_time` may probe it now. The
-  /// listeners take turns, so the probes of a group of any size cost about as much as one stream's.
-  [[nodiscard]] bool reserve_probe(LinkId link, TimePoint probe_time, TimePoint now);
+  void add_packet(ByteView packet, const Destination& destination, TimePoint now);
+  /// Checks `relay` with the next packets on `link`, because a listener of it misses frames.
+  void request_probe(LinkId link, ServerId relay);
+  /// Returns what the probes have shown.
+  [[nodiscard]] PathState get_relay_state(LinkId link, ServerId relay, TimePoint now) const;
 
   void remove_link(LinkId link);
   void flush_packets(TimePoint now);
@@ -58,23 +60,21 @@ class GroupSender {
     Bytes body;
     Bytes entries;
     std::vector<DeviceId> listeners;
+    std::size_t avoiding_count = 0;
     bool has_primary = false;
   };
 
   /// Returns the same bytes for the same frames, until the next flush.
   [[nodiscard]] ByteView seal_frames(const MemberCall& member, const RealtimePayload& payload);
   void send_request(const Request& request);
-  /// Replaces a copying relay that most listeners bypass, and probes the others.
-  void check_relay(LinkId link, CopyingRelay& relay, TimePoint now);
+  /// Sends the probes of `link`, and replaces a copying relay that most listeners avoid.
+  void check_relays(LinkId link, RelayProber& prober, TimePoint now);
 
   const CoreContext& context_;
   LinkTable& links_;
-  std::map<LinkId, CopyingRelay> relays_;
+  std::map<LinkId, RelayProber> probers_;
   std::vector<Body> bodies_;
   std::vector<Request> requests_;
-  std::size_t listener_count_ = 1;  ///< The most that recent requests have had.
-  TimePoint listener_count_time_ = kDistantPast;
-  TimePoint next_probe_time_ = kDistantPast;
   std::uint16_t stream_ = 0;
   std::uint32_t sequence_ = 0;
 };

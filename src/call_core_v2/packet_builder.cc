@@ -10,6 +10,9 @@
 namespace roamlink::v2 {
 namespace {
 
+// A hop between relays is not measured, so it needs the listener's margin and 25 ms for itself.
+constexpr Duration kMinHopSlack = 40ms;
+
 constexpr std::uint8_t get_bit(DueField field) { return 1U << to_underlying(field); }
 
 TrafficClass classify_control(const RealtimePayload& payload) {
@@ -372,7 +375,7 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
     media.realtime_number = packet.relayed_number;
   }
   const bool is_shared = takes_fan_out(*call, path) && decode_shared_packet(media.packet) &&
-                         send_shared_packet(path, media, is_primary, now);
+                         send_shared_packet(path, media, *call, is_primary, now);
   if (!is_shared && !send_media(path, media, now)) return false;
   packet.paths.push_back(path.id);
   return true;
@@ -386,20 +389,26 @@ bool PacketBuilder::takes_fan_out(const CallState& call, const PathSnapshot& pat
 }
 
 bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& media,
-                                       bool is_primary, TimePoint now) {
+                                       const CallState& call, bool is_primary, TimePoint now) {
   GroupSender& group = links_.get_group_sender();
   const ServerId relay = std::get<ServerId>(path.far_end);
   const std::optional<ServerId> copying_relay = group.select_relay(path.link, relay, now);
-  const auto header = copying_relay
-                          ? paths_.record_shared_packet(path.id, media.realtime_number.value(), now)
-                          : std::nullopt;
-  if (!header) return false;
+  if (!copying_relay) return false;
+  const std::optional<bool> needs_recent_proof =
+      paths_.record_shared_packet(path.id, media.realtime_number.value(), now);
+  if (!needs_recent_proof) return false;
+  const auto doubt = is_primary ? fan_out_->poll_doubt(now) : FanOutRoute::Doubt::kNone;
+  if (doubt != FanOutRoute::Doubt::kNone) group.request_probe(path.link, relay);
+  if (doubt == FanOutRoute::Doubt::kPath && !path.is_congested) mark_probe(path.id, now);
+  const bool is_avoided = fan_out_->avoids_relay(*copying_relay, now);
+  const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
+  // A request per relay would lengthen a queue.
+  const ServerId first_relay =
+      (is_avoided || lacks_slack) && !path.is_congested ? relay : *copying_relay;
+  if (is_primary) fan_out_->record_packet(path, first_relay, now);
   group.add_packet(
       media.packet,
-      {path.link, peer_, relay, fan_out_->select_first_relay(path, *copying_relay, is_primary, now),
-       header->needs_recent_proof, is_primary});
-  if (is_primary && group.reserve_probe(path.link, header->probe_time, now))
-    mark_probe(path.id, now, Priority::kVoice);
+      {path.link, peer_, relay, first_relay, *needs_recent_proof, is_primary, is_avoided}, now);
   return true;
 }
 

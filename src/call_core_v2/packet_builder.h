@@ -159,8 +159,8 @@ class PacketBuilder final : public PacketSource {
   /// Returns whether a packet of `call` for the relayed `path` can go in a fan-out request.
   [[nodiscard]] bool takes_fan_out(const CallState& call, const PathSnapshot& path) const;
   /// Returns false if the link has no copying relay.
-  bool send_shared_packet(const PathSnapshot& path, const Media& media, bool is_primary,
-                          TimePoint now);
+  bool send_shared_packet(const PathSnapshot& path, const Media& media, const CallState& call,
+                          bool is_primary, TimePoint now);
   bool send_media(const PathSnapshot& path, const Media& media, TimePoint now);
 
   const CoreContext& context_;

@@ -78,7 +78,11 @@ void PathChecks::plan_checks(TimePoint now) {
       const bool can_wait = path.state == PathState::kFailed && situation.has_usable_path;
       due_checks_.push_back({path.id, can_wait ? Priority::kUpkeep : Priority::kRecovery, true});
     } else {
-      const bool is_urgent = situation.had_media || path.is_triggered || path.has_lease(now);
+      // The checks of all listeners of a group would fill a thin link.
+      const bool can_wait =
+          demand_.prefers_fan_out && situation.has_usable_path && path.kind != PathKind::kLocal;
+      const bool is_urgent =
+          !can_wait && (situation.had_media || path.is_triggered || path.has_lease(now));
       add_challenge(path, is_urgent ? Priority::kRecovery : Priority::kUpkeep, now);
     }
   }
@@ -181,8 +185,7 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
     // A congested link carries its voice through a relay, which has the smaller headers.
     const bool is_congested =
         metrics_.is_link_congested(path.link) || metrics_.is_peer_congested(situation.now);
-    if ((is_congested || demand_.prefers_fan_out) && demand_.activity != Activity::kTransferring)
-      return false;
+    if (is_congested && demand_.activity != Activity::kTransferring) return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {
     return false;
   }

@@ -81,6 +81,11 @@ bool PathMetrics::is_link_congested(LinkId link) const {
 }
 
 PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
+  if (path.is_relayed()) {
+    const PathState probed_state =
+        links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now);
+    if (probed_state >= PathState::kSuspect) return std::max(probed_state, path.state);
+  }
   if (path.is_in_doubt()) return path.state;
   // A link is down if no relay answers on it, which says nothing about a path with a lease.
   const LinkSnapshot* link = links_.find_snapshot(path.link);

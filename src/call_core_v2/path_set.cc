@@ -412,8 +412,7 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   if (get_overdue_time(*path, now) < timeout_) owner_.request_advance();
 }
 
-std::optional<PathSet::SharedHeader> PathSet::record_shared_packet(PathId id, std::uint64_t number,
-                                                                   TimePoint now) {
+std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t number, TimePoint now) {
   if (!prepare_flow(id, {}, now)) return std::nullopt;
   Path& path = *table_.find_path(id);
   // The relay keeps a handover only for its flow, to which a shared packet does not belong.
@@ -422,7 +421,12 @@ std::optional<PathSet::SharedHeader> PathSet::record_shared_packet(PathId id, st
   path.traffic->send_time = now;
   packets_.record_packet(number, id, now);
   record_media(path, /*is_voice=*/true, now);
-  return SharedHeader{has_handover, path.traffic->request_time};
+  if (path.state < PathState::kUsable &&
+      links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now) ==
+          PathState::kUsable) {
+    mark_usable(path, now);
+  }
+  return has_handover;
 }
 
 std::optional<TimePoint> PathSet::find_send_time(std::uint64_t realtime_number) const {

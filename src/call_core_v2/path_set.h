@@ -50,7 +50,7 @@ class PathSet final : public FlowObserver {
   void add_hint(const SocketAddress& address, std::optional<LinkId> link);
   /// `min_deadline` is the shortest deadline of the connection's calls, or zero without any.
   void set_activity(Activity activity, Duration min_deadline, TimePoint now);
-  /// A connection whose frames take fan-outs needs no direct Internet path while a relay works.
+  /// A connection whose frames take fan-outs checks direct Internet paths only as upkeep.
   void set_prefers_fan_out(bool prefers_fan_out) { demand_.prefers_fan_out = prefers_fan_out; }
   /// Names the path that carries the frames, whose lease is then renewed and whose link measured.
   void set_primary(std::optional<PathId> path);
@@ -90,13 +90,10 @@ class PathSet final : public FlowObserver {
   /// A flow packet's hop time must be that of `now`.
   void record_packet(PathId path, std::optional<std::uint64_t> realtime_number, bool has_media,
                      bool requests_report, TimePoint now);
-  struct SharedHeader {
-    bool needs_recent_proof = false;  ///< The fan-out's form of a handover.
-    TimePoint probe_time;             ///< When the path last requested a report.
-  };
-  /// In place of `prepare_flow` and `record_packet`, for a packet in a fan-out request.
-  [[nodiscard]] std::optional<SharedHeader> record_shared_packet(PathId path, std::uint64_t number,
-                                                                 TimePoint now);
+  /// In place of `prepare_flow` and `record_packet`, for a packet in a fan-out request. Returns
+  /// whether it needs a recent proof, which is the fan-out's handover; or nothing if that fails.
+  [[nodiscard]] std::optional<bool> record_shared_packet(PathId path, std::uint64_t number,
+                                                         TimePoint now);
   /// Returns the send time of a logged realtime packet, for `PeerClock::record_outbound`.
   [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
   /// Valid after `advance`. A check stays due until its packet is recorded or its challenge

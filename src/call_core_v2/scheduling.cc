@@ -210,7 +210,9 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
     for (const PathSnapshot& path : paths) {
-      if (&path != primary && path.kind == PathKind::kRelayed && !is_suspect(path))
+      // The relays of a group's listeners are probed once for all of them.
+      if (!needs.prefers_fan_out && &path != primary && path.kind == PathKind::kRelayed &&
+          !is_suspect(path))
         plan.probes.push_back(path.id);
     }
   }
@@ -227,6 +229,9 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
+  // A fan-out request has 24 bytes for each listener.
+  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed)
+    count = std::max<std::uint8_t>(count, 2);
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
   const float size =
       primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);

@@ -163,7 +163,6 @@ void FileRateController::decrease_rate(double available_rate, TimePoint now) {
 }
 
 void FileRateController::leave_headroom(double ratio, TimePoint now) {
-  if (ratio > 0) sharing_time_ = now;
   const double weight = std::min(kSharedRate / get_total_rate(), 1.0) / get_speedup();
   setting_.rate = std::max(setting_.rate * (1 - weight * ratio), kMinRate);
   setting_.headroom_end_time =
@@ -316,10 +315,6 @@ double FileRateController::get_pacing_rate(TimePoint now) const {
   const bool is_moving = to_seconds(now - move_time_) < kYieldRoundCount * get_feedback_delay();
   const double rate = setting_.rate * std::clamp(drain_factor, min_factor, 1.0);
   return std::max(rate - (is_moving ? kMoveReserve / get_speedup() : 0), kMinRate);
-}
-
-bool FileRateController::shares_link(TimePoint now) const {
-  return now - sharing_time_ < to_duration(2 * kHeadroomTime);
 }
 
 double FileRateController::get_window() const {

@@ -46,9 +46,7 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 
 double PathSender::get_pacing_rate(TimePoint now) const {
   const double rate = controller_.get_pacing_rate(now);
-  // The controller keeps a link of its own full without a standing queue, which no cap can.
-  if (!path_.max_bytes_per_s || !controller_.shares_link(now)) return rate;
-  return std::min(rate, *path_.max_bytes_per_s);
+  return std::min(rate, path_.max_bytes_per_s.value_or(rate));
 }
 
 bool PathSender::is_blocked() const {
