@@ -11,15 +11,17 @@ namespace {
 std::string describe_hop_message(const Datagram& datagram) {
   if (datagram.payload.empty()) return "";
   const PacketLayers layers = remove_headers(datagram.payload);
-  if (const auto* report = layers.find_hop_request<LinkReport>()) {
+  // Both reports have one type byte, and can have one size.
+  if (const auto* report = layers.find_hop_request<LinkReport>();
+      report != nullptr && datagram.origin.server == kNoIndex) {
     return fmt::format(" (link report{}, level {:.2f}, preferred link {})",
                        report->is_overdue ? ", overdue" : "", report->status.level,
                        to_underlying(report->preferred_link));
   }
   if (const std::optional<FlowReport> report = decode_flow_report(layers.packet)) {
-    return fmt::format(" (flow report, hop {}{}, unanswered {:.0f} ms)", to_underlying(report->hop),
+    return fmt::format(" (flow report, hop {}{}, unanswered {:.0f} ms, suspended {:#b})", to_underlying(report->hop),
                        report->is_undeliverable ? ", undeliverable" : "",
-                       to_milliseconds(report->unanswered.unanswered_age));
+                       to_milliseconds(report->unanswered.unanswered_age), report->unanswered.suspended_links);
   }
   if (datagram.origin.hop_role == HopRole::kProbe) return " (probe)";
   const Duration wait_time = datagram.origin.relay_delivery.value_or(RelayDelivery{}).wait_time;

@@ -114,7 +114,7 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
     return request_time + kMaxRequestInterval;
   }
   // The report says that the last media was answered, so that the next needs no handover.
-  if (traffic != nullptr && path.id == demand_.primary &&
+  if (traffic != nullptr && (&path == primary || !metrics_.is_link_congested(path.link)) &&
       request_time < traffic->media_time + kFinalReportDelay) {
     return traffic->media_time + kFinalReportDelay;
   }

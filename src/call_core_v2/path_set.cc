@@ -372,17 +372,17 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
     const bool has_other_link =
         path.remote_link && other.remote_link && other.remote_link != path.remote_link;
     if (!other.is_relayed() && !has_other_link)
-      other.unanswered.record_media(allows_long_timeout, now);
+      other.unanswered.record_media(now, allows_long_timeout);
   }
   if (path.is_relayed()) {
     // The relay selects the links, so the media may have gone to any of them.
     for (const LinkCandidates& link : table_.get_peer_candidates().links)
-      ledger_.record_media({link.id, true}, path.get_relay(), allows_long_timeout, now);
+      ledger_.record_relayed_media(link.id, path.get_relay(), now);
     return;
   }
   if (is_voice && !traffic.meter) traffic.meter = std::make_unique<PathTraffic::Meter>();
   if (const auto destination = path.find_destination())
-    ledger_.record_media(*destination, std::nullopt, allows_long_timeout, now);
+    ledger_.record_direct_media(*destination, now);
 }
 
 void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,

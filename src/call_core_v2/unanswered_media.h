@@ -25,7 +25,7 @@ class UnansweredMedia {
   [[nodiscard]] TimePoint get_end_time(Duration base_rtt) const;
 
   /// `allows_long_timeout` is set for files, and for calls with more than the default deadline.
-  void record_media(bool allows_long_timeout, TimePoint now);
+  void record_media(TimePoint now, bool allows_long_timeout = false);
   /// Records the answer to a packet of `send_time`. Later media counts as sent at that time.
   void record_answer(TimePoint send_time);
 
@@ -38,8 +38,8 @@ class UnansweredMedia {
 /// The unanswered media to each link of the peer, over all paths, for handovers. Without them,
 /// every relay would give the new owner of an address its own 300 ms.
 ///
-/// An answer at a host address does not vouch for the link's public address, so the media to public
-/// addresses, which includes all relayed media, is also recorded apart.
+/// An answer at a host address does not vouch for the link's public address, and no direct answer
+/// vouches for the address that a relay has, so each of the three is recorded apart.
 class MediaLedger {
  public:
   struct Destination {
@@ -47,9 +47,8 @@ class MediaLedger {
     bool is_public = false;
   };
 
-  /// `relay` is absent for a direct path.
-  void record_media(Destination destination, std::optional<ServerId> relay,
-                    bool allows_long_timeout, TimePoint now);
+  void record_direct_media(Destination destination, TimePoint now);
+  void record_relayed_media(LinkId link, ServerId relay, TimePoint now);
   void record_answer(Destination destination, TimePoint send_time);
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
@@ -68,15 +67,18 @@ class MediaLedger {
   struct Record {
     LinkId link{};
     std::optional<ServerId> last_relay;
-    TimePoint other_time = kDistantPast;  ///< Of the last media that did not cross `last_relay`.
-    UnansweredMedia all_media;
+    TimePoint other_relay_time = kDistantPast;  ///< Of the last media through another relay.
+    UnansweredMedia host_media;
     UnansweredMedia public_media;
+    UnansweredMedia relayed_media;
 
-    [[nodiscard]] TimePoint get_first_time() const;
-    /// Returns whether unanswered media after `time` has not crossed `relay`.
-    [[nodiscard]] bool has_other_media(ServerId relay, TimePoint time) const;
+    /// Returns the oldest send time of the unanswered media, if some that was sent after `time` has
+    /// not crossed `relay`. Otherwise, returns `kNever`.
+    [[nodiscard]] TimePoint get_other_time(ServerId relay, TimePoint time) const;
+    [[nodiscard]] bool has_other_relay(ServerId relay, TimePoint time) const;
   };
 
+  Record& ensure_record(LinkId link);
   void remove_empty_records();
 
   std::vector<Record> records_;  ///< Only of links with unanswered media.

@@ -15,7 +15,7 @@ constexpr Duration kRtt = 50ms;
 TEST(UnansweredMediaTest, LimitCountsFromTheNewestAnsweredPacket) {
   UnansweredMedia media;
   EXPECT_EQ(media.get_end_time(kRtt), kNever);
-  for (const Duration offset : {0ms, 20ms, 40ms}) media.record_media(false, kStart + offset);
+  for (const Duration offset : {0ms, 20ms, 40ms}) media.record_media(kStart + offset, false);
   EXPECT_EQ(media.get_end_time(kRtt), kStart + 300ms);
   media.record_answer(kStart + 20ms);
   EXPECT_EQ(media.get_end_time(kRtt), kStart + 320ms);
@@ -27,10 +27,10 @@ TEST(UnansweredMediaTest, LimitCountsFromTheNewestAnsweredPacket) {
 
 TEST(UnansweredMediaTest, LongTimeoutNeedsASlowPathAndNoDefaultVoice) {
   UnansweredMedia media;
-  media.record_media(/*allows_long_timeout=*/true, kStart);
+  media.record_media(kStart, /*allows_long_timeout=*/true);
   EXPECT_EQ(media.get_end_time(220ms), kStart + 300ms);
   EXPECT_EQ(media.get_end_time(600ms), kStart + 1500ms);
-  media.record_media(/*allows_long_timeout=*/false, kStart + 10ms);
+  media.record_media(kStart + 10ms, /*allows_long_timeout=*/false);
   EXPECT_EQ(media.get_end_time(600ms), kStart + 300ms);
 }
 
@@ -43,30 +43,37 @@ std::optional<Duration> find_age(const MediaLedger& ledger) {
 
 TEST(MediaLedgerTest, AnswerAtAHostAddressDoesNotVouchForThePublicAddress) {
   MediaLedger ledger;
-  ledger.record_media(kPublic, std::nullopt, false, kStart);
+  ledger.record_direct_media(kPublic, kStart);
   ledger.record_answer(kHost, kStart + 10ms);
   EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_answer(kPublic, kStart + 10ms);
   EXPECT_EQ(find_age(ledger), std::nullopt);
 }
 
+TEST(MediaLedgerTest, DirectAnswerDoesNotVouchForARelay) {
+  MediaLedger ledger;
+  ledger.record_relayed_media(kPublic.link, kRelay, kStart);
+  ledger.record_answer(kPublic, kStart + 10ms);
+  EXPECT_EQ(find_age(ledger), 100ms);
+}
+
 TEST(MediaLedgerTest, HandoverIncludesItsOwnTransitTime) {
   MediaLedger ledger;
-  ledger.record_media(kHost, std::nullopt, false, kStart);
+  ledger.record_direct_media(kHost, kStart);
   EXPECT_EQ(ledger.make_handover(kRelay, kDistantPast, 30ms, kStart + 100ms)->unanswered_age,
             130ms);
 }
 
 TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
   MediaLedger ledger;
-  ledger.record_media(kPublic, kRelay, false, kStart);
+  ledger.record_relayed_media(kPublic.link, kRelay, kStart);
   ledger.record_report(kRelay, {}, kStart, kStart);
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
 TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
   MediaLedger ledger;
-  ledger.record_media(kPublic, kRelay, false, kStart);
+  ledger.record_relayed_media(kPublic.link, kRelay, kStart);
   EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, {}, kStart + 100ms));
 
   const auto early = ledger.make_handover(kOtherRelay, kDistantPast, {}, kStart + 100ms);
@@ -81,14 +88,14 @@ TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
 
 TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
   MediaLedger ledger;
-  ledger.record_media(kPublic, std::nullopt, false, kStart);
-  ledger.record_media(kPublic, kRelay, false, kStart + 20ms);
+  ledger.record_direct_media(kPublic, kStart);
+  ledger.record_relayed_media(kPublic.link, kRelay, kStart + 20ms);
   ledger.record_report(kRelay, {}, kStart + 40ms, /*handover_time=*/kStart - 1ms);
   EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms, kStart + 20ms);
   EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms, kStart + 20ms);
-  EXPECT_EQ(find_age(ledger), 90ms);
+  EXPECT_EQ(find_age(ledger), 80ms);
   ledger.record_report(kRelay, {}, kStart + 40ms, kStart + 20ms);
   EXPECT_EQ(find_age(ledger), std::nullopt);
 }
