@@ -19,9 +19,10 @@ std::string describe_hop_message(const Datagram& datagram) {
                        to_underlying(report->preferred_link));
   }
   if (const std::optional<FlowReport> report = decode_flow_report(layers.packet)) {
-    return fmt::format(" (flow report, hop {}{}, unanswered {:.0f} ms, suspended {:#b})", to_underlying(report->hop),
-                       report->is_undeliverable ? ", undeliverable" : "",
-                       to_milliseconds(report->unanswered.unanswered_age), report->unanswered.suspended_links);
+    return fmt::format(
+        " (flow report, hop {}{}, unanswered {:.0f} ms, suspended {:#b})",
+        to_underlying(report->hop), report->is_undeliverable ? ", undeliverable" : "",
+        to_milliseconds(report->unanswered.unanswered_age), report->unanswered.suspended_links);
   }
   if (datagram.origin.hop_role == HopRole::kProbe) return " (probe)";
   const Duration wait_time = datagram.origin.relay_delivery.value_or(RelayDelivery{}).wait_time;

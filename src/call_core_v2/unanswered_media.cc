@@ -26,7 +26,8 @@ void UnansweredMedia::record_answer(TimePoint send_time) {
 }
 
 bool MediaLedger::Record::has_other_relay(ServerId relay, TimePoint time) const {
-  const TimePoint last_time = last_relay == relay ? other_relay_time : relayed_media.get_last_time();
+  const TimePoint last_time =
+      last_relay == relay ? other_relay_time : relayed_media.get_last_time();
   return last_time > time && last_time >= relayed_media.get_first_time();
 }
 
@@ -78,7 +79,8 @@ void MediaLedger::record_report(ServerId relay, const Handover& unanswered, Time
     const TimePoint known_time = std::min(answer_time, handover_time);
     record.host_media.record_answer(known_time);
     record.public_media.record_answer(known_time);
-    record.relayed_media.record_answer(record.has_other_relay(relay, handover_time) ? known_time : answer_time);
+    record.relayed_media.record_answer(record.has_other_relay(relay, handover_time) ? known_time
+                                                                                    : answer_time);
   }
   remove_empty_records();
 }

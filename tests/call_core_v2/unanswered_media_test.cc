@@ -90,7 +90,8 @@ TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
   MediaLedger ledger;
   ledger.record_direct_media(kPublic, kStart);
   ledger.record_relayed_media(kPublic.link, kRelay, kStart + 20ms);
-  ledger.record_report(kRelay, {}, kStart + 40ms, /*handover_time=*/kStart - 1ms);
+  ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms,
+                       /*handover_time=*/kStart - 1ms);
   EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms, kStart + 20ms);
   EXPECT_EQ(find_age(ledger), 100ms);
