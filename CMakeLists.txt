@@ -10,6 +10,9 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(ROAMLINK_BUILD_TESTS "Build the tests, benchmarks, examples and lab" ${PROJECT_IS_TOP_LEVEL})
+include(CMakeDependentOption)
+# The programs need it.
+cmake_dependent_option(ROAMLINK_BUILD_AUDIO "Build the audio library" ON ROAMLINK_LIBRARY_ONLY ON)
 
 include(cmake/sanitizers.cmake)
 include(cmake/targets.cmake)

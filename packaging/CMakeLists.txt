@@ -29,9 +29,11 @@ configure_file(roamlink.pc.in roamlink.pc @ONLY)
 install(TARGETS roamlink_shared roamlink_c EXPORT roamlinkTargets
         LIBRARY COMPONENT library NAMELINK_COMPONENT development
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/roamlink TYPE INCLUDE COMPONENT development)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/roamlink TYPE INCLUDE COMPONENT development
+        REGEX audio[^/]*$ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/python/roamlink
-        DESTINATION lib/python3/dist-packages COMPONENT development PATTERN __pycache__ EXCLUDE)
+        DESTINATION lib/python3/dist-packages COMPONENT development
+        PATTERN __pycache__ EXCLUDE PATTERN audio.py EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples TYPE DOC COMPONENT development
         PATTERN CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(EXPORT roamlinkTargets NAMESPACE roamlink:: DESTINATION ${package_directory}
@@ -40,6 +42,10 @@ install(FILES roamlinkConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/roamlinkConfigVer
         DESTINATION ${package_directory} COMPONENT development)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/roamlink.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig
         COMPONENT development)
+
+if(ROAMLINK_BUILD_AUDIO)
+  include(audio.cmake)
+endif()
 
 # Installs `target`, whose file is `name`, with the man page and completion script that it prints.
 function(roamlink_install_program target name component)

@@ -1,3 +1,13 @@
 include(CMakeFindDependencyMacro)
 find_dependency(tl-expected)
 include(${CMAKE_CURRENT_LIST_DIR}/roamlinkTargets.cmake)
+
+include(${CMAKE_CURRENT_LIST_DIR}/roamlinkAudioTargets.cmake OPTIONAL)
+foreach(roamlink_component ${roamlink_FIND_COMPONENTS})
+  if(TARGET roamlink::${roamlink_component})
+    set(roamlink_${roamlink_component}_FOUND TRUE)
+  elseif(roamlink_FIND_REQUIRED_${roamlink_component})
+    set(roamlink_FOUND FALSE)
+    set(roamlink_NOT_FOUND_MESSAGE "The component ${roamlink_component} is not installed.")
+  endif()
+endforeach()

@@ -16,7 +16,6 @@
 namespace roamlink {
 namespace {
 
-constexpr std::string_view kOpusLabel = "opus";
 constexpr std::string_view kBridgeLabel = "udp-bridge";
 constexpr std::string_view kHeldMessage = "No path to {}; holding the call for 30 s";
 constexpr std::string_view kResumedMessage = "Call with {} resumed";
@@ -199,7 +198,7 @@ void Conversation::set_media(Result<std::shared_ptr<Media>> media) {
 }
 
 void Conversation::open_calls() {
-  options_.call.label = options_.media.udp_bridge.empty() ? kOpusLabel : kBridgeLabel;
+  options_.call.label = options_.media.udp_bridge.empty() ? kAudioLabel : kBridgeLabel;
   if (!is_outgoing() || std::exchange(has_opened_calls_, true)) {
     return;
   }
@@ -290,7 +289,7 @@ void Conversation::merge_calls(Conversation& other) {
 }
 
 bool Conversation::can_merge(const std::string& peer, std::string_view label) const {
-  return !is_ending_ && options_.media.udp_bridge.empty() && label == kOpusLabel &&
+  return !is_ending_ && options_.media.udp_bridge.empty() && label == kAudioLabel &&
          std::ranges::count(options_.peers, peer) > 0;
 }
 
@@ -535,7 +534,7 @@ void Conversation::reject_format(CallId call) {
 
 void Conversation::report_bridge_format(CallId call, Member& member) {
   const std::optional<ForeignFormat> format = bridge_format_.get_foreign_format();
-  if (format && member.label == kOpusLabel && !std::exchange(member.has_format_warning, true)) {
+  if (format && member.label == kAudioLabel && !std::exchange(member.has_format_warning, true)) {
     handle_media_warning(fmt::format("the call from {} carries Opus, but {}", member.peer,
                                      describe_bridge_format(*format)));
     if (options_.is_receive_only) {
@@ -790,14 +789,13 @@ void Conversation::update_bitrate() {
   if (!media_ || !options_.media.udp_bridge.empty()) {
     return;
   }
-  std::optional<std::uint32_t> lowest_bitrate;
+  SharedBitrate bitrate;
   for (const auto& [id, member] : members_) {
-    const std::uint32_t target = context_.endpoint.get_call(id).get_target_bitrate().value_or(0);
-    if (target != 0 && sends_to(id, member)) {
-      lowest_bitrate = std::min(lowest_bitrate.value_or(target), target);
+    if (sends_to(id, member)) {
+      bitrate.add_target(context_.endpoint.get_call(id).get_target_bitrate().value_or(0));
     }
   }
-  media_->set_bitrate(lowest_bitrate.value_or(kDefaultMaxSpeechBitrate));
+  media_->set_bitrate(bitrate.get_value());
 }
 
 void Conversation::send_frame(ByteView payload, FrameOptions options) {

@@ -9,9 +9,9 @@
 #include <tuple>
 #include <vector>
 
+#include "audio/frame_format.h"
 #include "daemon/daemon_context.h"
 #include "daemon/frame_copy_filter.h"
-#include "daemon/frame_format.h"
 #include "daemon/media.h"
 
 namespace roamlink {

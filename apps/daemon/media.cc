@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "audio/audio_device.h"
-#include "audio/audio_engine.h"
-#include "audio/audio_file.h"
+#include "audio_io/audio_device.h"
+#include "audio_io/audio_engine.h"
+#include "audio_io/audio_file.h"
 #include "daemon/udp_bridge.h"
 
 namespace roamlink {
@@ -61,9 +61,7 @@ class AudioMedia final : public Media {
 
   void deliver_frame(CallId call, const Frame& frame) override {
     engine_.add_frame({frame.speaker, call}, frame.deadline,
-                      {.sequence = frame.sequence,
-                       .submit_time = std::chrono::steady_clock::now() - frame.age,
-                       .packet = frame.payload});
+                      to_encoded_frame(frame, std::chrono::steady_clock::now()));
   }
 
   void set_bitrate(std::uint32_t bitrate) override { engine_.set_bitrate(bitrate); }

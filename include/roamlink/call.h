@@ -25,6 +25,8 @@ struct Frame {
   std::string speaker;
   /// The call's deadline, which either end may have changed.
   Duration deadline{};
+  /// See `ReceivedFrame::ends_talkspurt`.
+  bool ends_talkspurt = false;
 };
 
 /// A handle of a call. Thread-safe and cheap to copy. Destroying it does not close the call, and it

@@ -71,6 +71,9 @@ struct ReceivedFrame {
   std::string_view speaker;
   /// The call's deadline, which either end may have changed.
   Duration deadline{};
+  /// A pause follows, which is no loss: the sender set `FrameOptions::ends_talkspurt`, or its path
+  /// is too slow for the next frame. If the marked frame is lost, no other frame has the mark.
+  bool ends_talkspurt = false;
 };
 
 struct CallStats {

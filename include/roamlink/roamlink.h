@@ -45,6 +45,9 @@ typedef enum roamlink_status {
 const char* roamlink_get_version(void);
 /* Describes the calling thread's last failure. Valid until its next one. */
 const char* roamlink_get_last_error(void);
+/* Replaces that description with a copy of `message`, for a library that extends this one. Null
+ * clears it. */
+void roamlink_set_last_error(const char* message);
 
 /* Endpoint */
 
@@ -155,6 +158,8 @@ typedef struct roamlink_frame {
   uint8_t payload[ROAMLINK_MAX_FRAME_SIZE];
   bool is_fallback;                         /* `payload` is the sender's `fallback_payload`. */
   char speaker[ROAMLINK_MAX_NAME_SIZE + 1]; /* The sender in a group call, else empty. */
+  int64_t deadline_us; /* The call's deadline, which either end may have changed. */
+  bool ends_talkspurt; /* A pause follows, which is no loss. */
 } roamlink_frame;
 
 typedef struct roamlink_call_stats {

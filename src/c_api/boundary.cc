@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "platform/driver/endpoint_driver.h"
 
@@ -18,36 +19,11 @@ std::array<char, 2 * kMaxSourcePathSize>& get_error_buffer() {
 
 }  // namespace
 
-roamlink_status to_status(ErrorCode code) {
-  switch (code) {
-    case ErrorCode::kInvalidArgument:
-      return ROAMLINK_INVALID_ARGUMENT;
-    case ErrorCode::kNotFound:
-      return ROAMLINK_NOT_FOUND;
-    case ErrorCode::kAlreadyExists:
-      return ROAMLINK_ALREADY_EXISTS;
-    case ErrorCode::kLimitExceeded:
-      return ROAMLINK_LIMIT_EXCEEDED;
-    case ErrorCode::kUnavailable:
-      return ROAMLINK_UNAVAILABLE;
-    case ErrorCode::kPermissionDenied:
-      return ROAMLINK_PERMISSION_DENIED;
-    case ErrorCode::kCorruptData:
-      return ROAMLINK_CORRUPT_DATA;
-    case ErrorCode::kUnsupportedVersion:
-      return ROAMLINK_UNSUPPORTED_VERSION;
-    case ErrorCode::kIo:
-      return ROAMLINK_IO_ERROR;
-    case ErrorCode::kClosed:
-      return ROAMLINK_CLOSED;
-  }
-  return ROAMLINK_INTERNAL_ERROR;
-}
-
-roamlink_status record_failure(roamlink_status status, std::string_view message) noexcept {
+void set_last_error(std::string_view message) {
   auto& buffer = get_error_buffer();
-  *std::copy_n(message.begin(), std::min(message.size(), buffer.size() - 1), buffer.begin()) = '\0';
-  return status;
+  const std::size_t size = std::min(message.size(), buffer.size() - 1);
+  std::memmove(buffer.data(), message.data(), size);  // `message` may be the last error.
+  buffer.at(size) = '\0';
 }
 
 const char* get_last_error() { return get_error_buffer().data(); }

@@ -141,10 +141,14 @@ roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t cal
     output.age_us = to_microseconds(received->age);
     output.size = std::min(received->payload.size(), kMaxFrameSize);
     std::copy_n(received->payload.begin(), output.size, std::begin(output.payload));
-    if (output.struct_size >= sizeof(output)) {
+    if (output.struct_size >= offsetof(roamlink_frame, deadline_us)) {
       output.is_fallback = received->is_fallback;
       std::ranges::fill(output.speaker, '\0');
       received->speaker.copy(std::data(output.speaker), ROAMLINK_MAX_NAME_SIZE);
+    }
+    if (output.struct_size >= sizeof(output)) {
+      output.deadline_us = to_microseconds(received->deadline);
+      output.ends_talkspurt = received->ends_talkspurt;
     }
     return ROAMLINK_OK;
   });

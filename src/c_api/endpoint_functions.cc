@@ -87,6 +87,10 @@ const char* roamlink_get_version() { return ROAMLINK_VERSION; }
 
 const char* roamlink_get_last_error() { return get_last_error(); }
 
+void roamlink_set_last_error(const char* message) {
+  set_last_error(message != nullptr ? message : "");
+}
+
 roamlink_status roamlink_open_endpoint(const roamlink_endpoint_options* options,
                                        roamlink_endpoint** endpoint) {
   return run_guarded([&] {

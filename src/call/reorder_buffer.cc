@@ -56,6 +56,7 @@ void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
   }
   position->payload.assign(frame.payload.begin(), frame.payload.end());
   position->is_fallback = frame.is_fallback;
+  position->ends_talkspurt = frame.ends_talkspurt;
   position->timing = timing;
   if (frame.is_fallback) {
     position->timing.hold_time = timing.expiry_time - kFallbackReleaseLead;
@@ -120,7 +121,8 @@ std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, Ti
   const ReceivedFrame frame{.sequence = static_cast<std::uint64_t>(stored.sequence),
                             .age = std::max(now - stored.timing.submit_time, Duration{}),
                             .payload = storage,
-                            .is_fallback = stored.is_fallback};
+                            .is_fallback = stored.is_fallback,
+                            .ends_talkspurt = stored.ends_talkspurt};
   ++stats_.delivered_frame_count;
   stats_.missed_frame_count += stored.sequence - delivery_limit_;
   delivery_limit_ = stored.sequence + 1;

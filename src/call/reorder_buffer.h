@@ -54,6 +54,7 @@ class ReorderBuffer {
     Timing timing;
     FramePayload payload;
     bool is_fallback = false;
+    bool ends_talkspurt = false;
   };
 
   void store_frame(const VoiceFrame& frame, std::int64_t sequence, const Timing& timing,

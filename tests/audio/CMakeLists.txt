@@ -1,1 +1,1 @@
-roamlink_add_test(audio roamlink_audio)
+roamlink_add_test(audio roamlink_audio_api roamlink_audio_io)

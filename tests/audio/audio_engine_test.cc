@@ -1,4 +1,4 @@
-#include "audio/audio_engine.h"
+#include "audio_io/audio_engine.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "audio/audio_stream.h"
+#include "audio/sample_format.h"
 
 namespace roamlink {
 namespace {

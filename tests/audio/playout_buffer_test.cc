@@ -7,7 +7,7 @@
 #include <functional>
 #include <numbers>
 
-#include "audio/audio_stream.h"
+#include "audio/sample_format.h"
 
 namespace roamlink {
 namespace {
@@ -21,6 +21,7 @@ constexpr float kAudibleLevel = 0.05F;
 struct FrameTiming {
   Duration submit_jitter{};
   std::optional<Duration> delay = 10ms;  ///< Empty for a lost frame.
+  bool ends_talkspurt = false;
 };
 
 /// Plays `frame_count` frames of a 1 kHz tone in 5 ms blocks. Returns each millisecond's peak.
@@ -45,7 +46,8 @@ std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(in
       }
       Bytes packet = encoder.encode_frame(tone, kDefaultMaxSpeechBitrate);
       if (timing.delay) {
-        buffer.add_frame({static_cast<std::uint64_t>(next_index), submit_time, std::move(packet)});
+        buffer.add_frame({static_cast<std::uint64_t>(next_index), submit_time, std::move(packet),
+                          timing.ends_talkspurt});
       }
     }
     std::vector<float> block(5 * kSamplesPerMillisecond);
@@ -106,6 +108,63 @@ TEST(PlayoutBufferTest, WithTheCodecDelayAsMarginNoAudioIsOlderThanTheDeadline) 
     }
   }
 }
+
+TEST(PlayoutBufferTest, ConcealsNothingAfterTheEndOfATalkspurt) {
+  const auto get_final_peak = [](bool marks_end) {
+    const auto peaks = play_tone(
+        20, [&](int index) { return FrameTiming{.ends_talkspurt = marks_end && index == 19}; });
+    return *std::max_element(peaks.begin() + 481, peaks.end());
+  };
+  EXPECT_GT(get_final_peak(false), kAudibleLevel);
+  EXPECT_EQ(get_final_peak(true), 0);
+}
+
+/// The sender's sample clock is off by the parameter, in ppm, which adds up to 90 ms.
+class ClockDriftTest : public testing::TestWithParam<int> {};
+
+TEST_P(ClockDriftTest, NeitherSkipsNorConcealsAFrame) {
+  constexpr int kFrameCount = 5000;
+  // An odd count of half periods per frame, so that a skipped frame inverts the phase.
+  constexpr double kRadiansPerSample = 17 * std::numbers::pi / kFrameSampleCount;
+  const Duration interval = kFrameDuration + GetParam() * 20ns;
+  SpeechEncoder encoder;
+  PlayoutBuffer buffer(110ms);
+  std::vector<float> samples(kFrameSampleCount);
+  std::vector<float> output;
+  std::size_t index = 0;
+  for (TimePoint now = kStartTime; index < kFrameCount || !buffer.is_idle(); now += 10ms) {
+    const TimePoint submit_time = kStartTime + static_cast<int>(index) * interval;
+    if (index < kFrameCount && submit_time + 50ms <= now) {
+      for (std::size_t offset = 0; offset < samples.size(); ++offset) {
+        samples[offset] = static_cast<float>(
+            0.5 *
+            std::sin(kRadiansPerSample * static_cast<double>(index * samples.size() + offset)));
+      }
+      buffer.add_frame({index, submit_time, encoder.encode_frame(samples, kMaxSpeechBitrate),
+                        index + 1 == kFrameCount});
+      ++index;
+    }
+    output.resize(output.size() + kFrameSampleCount / 2);
+    buffer.mix_samples(now, std::span(output).last(kFrameSampleCount / 2));
+  }
+  // The count of half periods shows that every frame was played once, and none was added.
+  int half_period_count = 0;
+  float sign = 1;
+  float max_step = 0;
+  for (std::size_t offset = 1; offset < output.size(); ++offset) {
+    if (sign * output[offset] > 0.25F) {
+      ++half_period_count;
+      sign = -sign;
+    }
+    if (offset + 2 * kFrameSampleCount < output.size() && half_period_count > 17) {
+      max_step = std::max(max_step, std::abs(output[offset] - output[offset - 1]));
+    }
+  }
+  EXPECT_NEAR(half_period_count, 17 * kFrameCount, 7);  // The codec's delay cuts off 5.5.
+  EXPECT_LT(max_step, 0.5 * kRadiansPerSample * 1.2);
+}
+
+INSTANTIATE_TEST_SUITE_P(FastAndSlow, ClockDriftTest, testing::Values(-900, 900));
 
 TEST(SpeechDecoderTest, TreatsAMalformedPacketAsLost) {
   SpeechDecoder decoder;

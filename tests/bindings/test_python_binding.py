@@ -67,6 +67,30 @@ def test_call_carries_frames_and_options(caller, callee):
     assert answered.receive_frame(timeout_s=None) is None
 
 
+def test_frame_has_the_deadline_and_the_end_of_its_talkspurt(caller, callee):
+    call = caller.open_call("bob", deadline_s=2)
+    answered = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
+    frame = exchange_frame(call, answered, b"first")
+    assert (frame.deadline_s, frame.ends_talkspurt) == (2, False)
+    call.send_frame(b"last", ends_talkspurt=True)
+    while (frame := answered.receive_frame(20)).payload != b"last":
+        assert not frame.ends_talkspurt
+    assert frame.ends_talkspurt
+
+
+def test_frame_struct_of_release_0_3_is_filled_only_to_its_size(caller, callee):
+    call = caller.open_group_call(["bob"], deadline_s=2)
+    answered = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
+    frame = _native.Frame(struct_size=1064, deadline_us=-1)
+
+    def try_exchange():
+        call.send_frame(b"last", ends_talkspurt=True)
+        return _native.library.roamlink_receive_frame(callee._handle, answered.id, 20_000, frame)
+
+    wait_until(try_exchange, "a frame")
+    assert (frame.speaker, frame.deadline_us, frame.ends_talkspurt) == (b"alice", -1, False)
+
+
 def test_elastic_call_gives_both_ends_its_range_and_priority(caller, callee):
     call = caller.open_call(
         "bob", deadline_s=1, min_bitrate=8000, max_bitrate=24000, priority="high"

@@ -1,6 +1,7 @@
 """Installs Roamlink outside the checkout in each documented way, and uses the installed files."""
 
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -24,7 +25,7 @@ def run_command(*arguments, **options):
 def extract_packages(build_directory, directory):
     run_command("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", directory)
     packages = list(directory.glob("*.deb"))
-    assert len(packages) == 4
+    assert len(packages) == 6
     for package in packages:
         run_command("dpkg-deb", "--extract", package, directory / "root")
     return directory / "root/usr"
@@ -48,9 +49,9 @@ def build_with_cmake(prefix, directory):
     return directory / "send_frames"
 
 
-def build_with_pkg_config(prefix, compile_command, program):
+def build_with_pkg_config(prefix, compile_command, program, package="roamlink"):
     environment = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
-    flags = run_command("pkg-config", "--cflags", "--libs", "roamlink", env=environment).stdout
+    flags = run_command("pkg-config", "--cflags", "--libs", package, env=environment).stdout
     flags = [*shlex.split(flags), f"-Wl,-rpath,{prefix}/lib"]
     run_command(*compile_command, "-o", program, *flags)
     return program
@@ -95,7 +96,7 @@ def check_calls(prefix, pool):
     pool.start_process(program, devices / "carol", "bob", program).wait_for_success()
     assert (inbox / program.name).read_bytes() == program.read_bytes()
 
-    pool.start_process(
+    process = pool.start_process(
         "env",
         f"ROAMLINK_STATE_DIR={devices}/carol",
         f"PYTHONPATH={prefix}/lib/python3/dist-packages",
@@ -104,6 +105,37 @@ def check_calls(prefix, pool):
         examples / "first_call.py",
     )
     wait_until(lambda: b"hello" in far.receive_frames(0.005), "a frame from Python")
+    process.kill()
+    check_audio(prefix, pool, far)
+
+
+def check_audio(prefix, pool, far):
+    """Sends Opus to bob's bridge `far` from programs that use the installed audio library."""
+    examples = prefix / "share/doc/roamlink/examples/audio"
+    c_command = ["cc", examples / "announce.c"]
+    script = (
+        "import roamlink; from roamlink import audio; endpoint = roamlink.Endpoint(); "
+        "session = audio.AudioSession(endpoint); session.add_call(endpoint.open_call('bob')); "
+        "session.write_samples(bytes(96_000 * 60))"
+    )
+    for command in (
+        [pool.directory / "cmake-consumer/send_audio"],
+        [pool.directory / "cmake-consumer/announce", "bob"],
+        [build_with_pkg_config(prefix, c_command, pool.directory / "pc", "roamlink-audio"), "bob"],
+        [f"LD_LIBRARY_PATH={prefix}/lib", sys.executable, "-c", script],
+    ):
+        far.receive_frames(0.5)
+        process = pool.start_process(
+            "env",
+            f"ROAMLINK_STATE_DIR={pool.fleet_directory}/devices/carol",
+            f"PYTHONPATH={prefix}/lib/python3/dist-packages",
+            *command,
+        )
+        if command[-1] == "bob":
+            process.write_stdin(bytes(32_000 * 30))
+            process.close_stdin()
+        wait_until(lambda: 80 in map(len, far.receive_frames(0.005)), f"Opus from {command}")
+        process.kill()
 
 
 @pytest.fixture
@@ -144,6 +176,26 @@ def test_library_has_no_codec_storage_or_command_line_dependency(prefix):
     assert "libsodium" in dependencies
     for name in ["opus", "sndfile", "asound", "spdlog", "libcsv"]:
         assert name not in dependencies
+
+
+def test_audio_library_is_an_optional_component(build_directory, tmp_path):
+    for component in ("library", "development"):
+        run_command(
+            "cmake", "--install", build_directory, "--prefix", tmp_path, "--component", component
+        )
+    assert not list(tmp_path.glob("lib/**/*audio*")) + list(tmp_path.glob("include/**/*audio*"))
+    command = ["cmake", "-S", TEST_DIRECTORY / "consumer", "-B", tmp_path / "consumer"]
+    command.append(f"-DCMAKE_PREFIX_PATH={tmp_path}")
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "The component audio is not installed" in result.stderr
+    assert "CMakeLists.txt:5" not in result.stderr
+
+
+@pytest.mark.parametrize("suffix", ["", "_c"])
+def test_audio_library_needs_only_the_public_library_and_its_codec(prefix, suffix):
+    headers = run_command("objdump", "-p", prefix / f"lib/libroamlink_audio{suffix}.so").stdout
+    dependencies = set(re.findall(r"NEEDED +lib(\S+)\.so", headers)) - {"c", "m", "gcc_s", "stdc++"}
+    assert dependencies == {f"roamlink{suffix}", "opus", "samplerate"}
 
 
 @pytest.mark.parametrize("program", PROGRAMS)

@@ -28,6 +28,7 @@ from typing import Any, TypeVar
 
 Record = TypeVar("Record")
 
+LIBRARY_PATH = os.environ.get("ROAMLINK_LIBRARY", "libroamlink_c.so.0")
 MAX_FRAME_SIZE = 960
 MAX_NAME_SIZE = 63
 MAX_WAIT_S = 0.2
@@ -58,12 +59,12 @@ class RoamlinkError(Exception):
         self.status = status
 
 
-def _define_struct(struct_name: str, /, **fields: Any) -> Any:
+def define_struct(struct_name: str, /, **fields: Any) -> Any:
     return type(struct_name, (ctypes.Structure,), {"_fields_": list(fields.items())})
 
 
 LogFunction = CFUNCTYPE(None, c_void_p, c_bool, c_char_p)
-EndpointOptions = _define_struct(
+EndpointOptions = define_struct(
     "roamlink_endpoint_options",
     struct_size=c_size_t,
     state_directory=c_char_p,
@@ -90,7 +91,7 @@ EndpointOptions = _define_struct(
     max_bytes_per_sender=c_uint64,
     forwards_files_over_cellular=c_bool,
 )
-LinkOptions = _define_struct(
+LinkOptions = define_struct(
     "roamlink_link_options",
     struct_size=c_size_t,
     name=c_char_p,
@@ -102,14 +103,14 @@ LinkOptions = _define_struct(
     mtu=c_uint16,
     is_metered=c_bool,
 )
-Path = _define_struct(
+Path = define_struct(
     "roamlink_path",
     **dict.fromkeys(["link", "remote", "kind", "role"], c_char_p),
     rtt_us=c_int64,
     loss_ratio=c_double,
     has_lease=c_bool,
 )
-Frame = _define_struct(
+Frame = define_struct(
     "roamlink_frame",
     struct_size=c_size_t,
     sequence=c_uint64,
@@ -118,11 +119,13 @@ Frame = _define_struct(
     payload=c_uint8 * MAX_FRAME_SIZE,
     is_fallback=c_bool,
     speaker=c_char * (MAX_NAME_SIZE + 1),
+    deadline_us=c_int64,
+    ends_talkspurt=c_bool,
 )
-Member = _define_struct(
+Member = define_struct(
     "roamlink_member", **dict.fromkeys(["name", "state", "reason"], c_char_p), can_hear=c_bool
 )
-CallStats = _define_struct(
+CallStats = define_struct(
     "roamlink_call_stats",
     struct_size=c_size_t,
     submitted_frame_count=c_uint64,
@@ -134,7 +137,7 @@ CallStats = _define_struct(
     refused_frame_count=c_uint64,
     peer_on_time_frame_count=c_uint64,
 )
-CallOptions = _define_struct(
+CallOptions = define_struct(
     "roamlink_call_options",
     struct_size=c_size_t,
     label=c_char_p,
@@ -143,7 +146,7 @@ CallOptions = _define_struct(
     min_bitrate=c_uint32,
     max_bitrate=c_uint32,
 )
-FrameOptions = _define_struct(
+FrameOptions = define_struct(
     "roamlink_frame_options",
     struct_size=c_size_t,
     age_us=c_int64,
@@ -151,7 +154,7 @@ FrameOptions = _define_struct(
     fallback_size=c_size_t,
     ends_talkspurt=c_bool,
 )
-TransferStatus = _define_struct(
+TransferStatus = define_struct(
     "roamlink_transfer_status",
     transfer=c_uint64,
     **dict.fromkeys(["direction", "state", "peer", "name"], c_char_p),
@@ -159,8 +162,8 @@ TransferStatus = _define_struct(
     acknowledged_bytes=c_uint64,
     bytes_per_second=c_double,
 )
-Candidate = _define_struct("roamlink_candidate", kind=c_char_p, address=c_char_p)
-Event = _define_struct(
+Candidate = define_struct("roamlink_candidate", kind=c_char_p, address=c_char_p)
+Event = define_struct(
     "roamlink_event",
     type=c_int,
     status=c_int,
@@ -217,7 +220,7 @@ _PARAMETERS_AFTER_ENDPOINT: dict[str, list[Any]] = {
 }
 
 
-def _check_status(status: Any, *_: object) -> Any:
+def check_status(status: Any, *_: object) -> Any:
     """Raise for a failure. Return False for a timeout, else True."""
     if status not in (Status.OK, Status.TIMEOUT):
         raise RoamlinkError(Status(status), os.fsdecode(library.roamlink_get_last_error()))
@@ -225,13 +228,13 @@ def _check_status(status: Any, *_: object) -> Any:
 
 
 def _load_library() -> ctypes.CDLL:
-    loaded = ctypes.CDLL(os.environ.get("ROAMLINK_LIBRARY", "libroamlink_c.so.0"))
+    loaded = ctypes.CDLL(LIBRARY_PATH)
     signatures = {name: [c_void_p, *types] for name, types in _PARAMETERS_AFTER_ENDPOINT.items()}
     signatures["open_endpoint"] = [POINTER(EndpointOptions), POINTER(c_void_p)]
     for name, parameter_types in signatures.items():
         function = getattr(loaded, f"roamlink_{name}")
         function.argtypes = parameter_types
-        function.errcheck = _check_status
+        function.errcheck = check_status
     for function in (loaded.roamlink_free_endpoint, loaded.roamlink_free_event):
         function.argtypes = [c_void_p]
         function.restype = None

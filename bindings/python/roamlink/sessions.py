@@ -17,6 +17,10 @@ class Frame:
     """`payload` is the sender's `fallback_payload`."""
     speaker: str = ""
     """The member that sent the frame of a group call."""
+    deadline_s: float = 0
+    """The call's deadline, which either end may have changed."""
+    ends_talkspurt: bool = False
+    """A pause follows, which is no loss."""
 
 
 @dataclass(frozen=True)

@@ -107,7 +107,8 @@ std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
                Bytes(received->payload.begin(), received->payload.end()),
                received->is_fallback,
                std::string(received->speaker),
-               received->deadline};
+               received->deadline,
+               received->ends_talkspurt};
       return true;
     }
     return !core_->get_call_stats(call).has_value();

@@ -1,4 +1,4 @@
-#include "audio/audio_device.h"
+#include "audio_io/audio_device.h"
 
 #include <alsa/asoundlib.h>
 #include <fmt/format.h>

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "audio/audio_stream.h"
+#include "audio_io/audio_stream.h"
 
 namespace roamlink {
 

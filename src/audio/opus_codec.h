@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "roamlink/audio_types.h"
 #include "roamlink/types.h"
 
 struct OpusEncoder;
@@ -13,11 +15,26 @@ struct OpusDecoder;
 
 namespace roamlink {
 
-/// The bitrates, in bit/s, that SpeechEncoder supports, and the default range of a call.
+/// The bitrates, in bit/s, that SpeechEncoder supports.
 inline constexpr std::uint32_t kMinSpeechBitrate = 6'000;
 inline constexpr std::uint32_t kMaxSpeechBitrate = 128'000;
-inline constexpr std::uint32_t kDefaultMinSpeechBitrate = 8'000;
-inline constexpr std::uint32_t kDefaultMaxSpeechBitrate = 32'000;
+
+/// The bitrate of an encoder that several calls share: the lowest of their targets.
+class SharedBitrate {
+ public:
+  /// A `target` of 0 stands for a call without a range.
+  void add_target(std::uint32_t target) {
+    if (target != 0) {
+      lowest_ = std::min(lowest_.value_or(target), target);
+    }
+  }
+  [[nodiscard]] std::uint32_t get_value() const {
+    return lowest_.value_or(kDefaultMaxSpeechBitrate);
+  }
+
+ private:
+  std::optional<std::uint32_t> lowest_;
+};
 
 /// Encodes 20 ms of speech as one Opus packet. Its size depends only on the bitrate, so it reveals
 /// nothing about the speech.

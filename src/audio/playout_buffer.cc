@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cassert>
+#include <cmath>
 
-#include "audio/audio_stream.h"
+#include "audio/sample_format.h"
 
 namespace roamlink {
 namespace {
@@ -22,6 +23,27 @@ constexpr int kMaxConcealedFrameCount = 5;
 constexpr std::size_t kMaxQueuedFrameCount = 1024;
 /// Covers the time by which a frame may play before its deadline.
 constexpr std::size_t kMaxPlayedFrameCount = 8;
+/// Drift is averaged over about this many frames, and corrected once it exceeds `kMaxDrift`, so
+/// that jitter in submit times changes no sample.
+constexpr int kDriftFrameCount = 32;
+constexpr Duration kMaxDrift = milliseconds(5);
+
+/// Repeats or removes the sample where the signal is flattest. One sample in 20 ms corrects a clock
+/// error of 0.1%.
+void resize_by_one_sample(std::vector<float>& samples, bool is_longer) {
+  const auto get_change = [](auto sample) {
+    return std::abs(sample[1] - sample[0]) + std::abs(sample[0] - sample[-1]);
+  };
+  auto flattest = samples.begin() + 1;
+  for (auto sample = flattest; sample + 1 != samples.end(); ++sample) {
+    flattest = get_change(sample) < get_change(flattest) ? sample : flattest;
+  }
+  if (is_longer) {
+    samples.insert(flattest, *flattest);
+  } else {
+    samples.erase(flattest);
+  }
+}
 
 bool is_copy(const EncodedFrame& first, const EncodedFrame& second) {
   return std::chrono::abs(first.submit_time - second.submit_time) < kFrameDuration / 2 &&
@@ -72,6 +94,27 @@ void PlayoutBuffer::drop_overdue_frames(TimePoint time, Duration deadline_margin
   }
 }
 
+void PlayoutBuffer::play_frame(Duration advance) {
+  EncodedFrame& frame = frames_.front();
+  if (frame.sequence != contiguous_sequence_) {
+    initial_advance_ = advance;
+    drift_ = {};
+  }
+  drift_ += (advance - initial_advance_ - drift_) / kDriftFrameCount;
+  std::vector<float> decoded = decoder_.decode_frame(frame.packet);
+  if (std::chrono::abs(drift_) > kMaxDrift) {
+    resize_by_one_sample(decoded, /*is_longer=*/drift_ > Duration{});
+  }
+  samples_.assign(decoded.begin(), decoded.end());
+  contiguous_sequence_ = frame.sequence + 1;
+  remaining_concealment_count_ = frame.ends_talkspurt ? 0 : kMaxConcealedFrameCount;
+  played_frames_.push_back(std::move(frame));
+  if (played_frames_.size() > kMaxPlayedFrameCount) {
+    played_frames_.pop_front();
+  }
+  frames_.pop_front();
+}
+
 void PlayoutBuffer::produce_samples(TimePoint time, std::size_t max_silence_count) {
   std::size_t silence_count = max_silence_count;
   if (!frames_.empty()) {
@@ -81,15 +124,7 @@ void PlayoutBuffer::produce_samples(TimePoint time, std::size_t max_silence_coun
                                                                         : to_duration(1);
     const Duration advance = get_target_time(frame) - time;
     if (advance <= max_advance) {
-      const std::vector<float> decoded = decoder_.decode_frame(frame.packet);
-      samples_.assign(decoded.begin(), decoded.end());
-      contiguous_sequence_ = frame.sequence + 1;
-      remaining_concealment_count_ = kMaxConcealedFrameCount;
-      played_frames_.push_back(std::move(frames_.front()));
-      if (played_frames_.size() > kMaxPlayedFrameCount) {
-        played_frames_.pop_front();
-      }
-      frames_.pop_front();
+      play_frame(advance);
       return;
     }
     silence_count = std::min(

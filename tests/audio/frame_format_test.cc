@@ -1,4 +1,4 @@
-#include "daemon/frame_format.h"
+#include "audio/frame_format.h"
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,8 @@
 #include <cmath>
 #include <random>
 
-#include "audio/audio_stream.h"
 #include "audio/opus_codec.h"
+#include "audio/sample_format.h"
 #include "wire/byte_io.h"
 
 namespace roamlink {

@@ -1,10 +1,10 @@
-#include "daemon/frame_format.h"
+#include "audio/frame_format.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "audio/audio_stream.h"
 #include "audio/opus_codec.h"
+#include "audio/sample_format.h"
 #include "wire/byte_io.h"
 
 namespace roamlink {

@@ -2,16 +2,13 @@
 
 #include <atomic>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <string>
 #include <thread>
-#include <utility>
 
-#include "audio/audio_stream.h"
-#include "audio/playout_buffer.h"
+#include "audio/audio_mixer.h"
+#include "audio_io/audio_stream.h"
 
 namespace roamlink {
 
@@ -27,9 +24,6 @@ struct AudioChannel {
 /// its own thread, so a slow sink never delays the source. Thread-safe.
 class AudioEngine {
  public:
-  /// A device's name, and the call on which it speaks.
-  using Speaker = std::pair<std::string, CallId>;
-
   /// Called on the engine's threads.
   struct Callbacks {
     std::function<void(ByteView packet, const CapturedFrame& frame)> send_packet;
@@ -48,8 +42,7 @@ class AudioEngine {
   void set_bitrate(std::uint32_t bitrate) { bitrate_ = bitrate; }
   /// See AudioSink::set_deferred.
   void set_recording_deferred(bool is_deferred) { is_recording_deferred_ = is_deferred; }
-  /// A frame that one device sends on several calls is played once.
-  void add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame);
+  void add_frame(const AudioMixer::Source& source, Duration deadline, EncodedFrame frame);
   /// Returns at once. Frames that were already added are still played; the destructor waits for
   /// that, for about one deadline.
   void request_stop();
@@ -73,7 +66,7 @@ class AudioEngine {
   std::atomic<std::uint32_t> bitrate_ = kDefaultMaxSpeechBitrate;
   std::atomic<bool> is_recording_deferred_ = false;
   std::mutex mutex_;
-  std::map<Speaker, PlayoutBuffer> buffers_;   // Guarded by `mutex_`.
+  AudioMixer mixer_;                           // Guarded by `mutex_`.
   bool is_playing_ = sink_.stream != nullptr;  // Guarded by `mutex_`.
   std::optional<Error> playback_error_;
   std::jthread capture_thread_;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "audio/audio_stream.h"
+#include "audio_io/audio_stream.h"
 
 // `name` is an ALSA PCM name. "default" reaches PipeWire or PulseAudio where one runs.
 

@@ -7,7 +7,7 @@
 #include <cassert>
 #include <new>
 
-#include "audio/audio_stream.h"
+#include "audio/sample_format.h"
 
 namespace roamlink {
 namespace {

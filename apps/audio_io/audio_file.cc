@@ -1,4 +1,4 @@
-#include "audio/audio_file.h"
+#include "audio_io/audio_file.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -16,7 +16,7 @@
 #include <utility>
 #include <vector>
 
-#include "audio/audio_container.h"
+#include "audio_io/audio_container.h"
 
 namespace roamlink {
 namespace {

@@ -1,6 +1,5 @@
-#include "audio/audio_engine.h"
+#include "audio_io/audio_engine.h"
 
-#include <algorithm>
 #include <array>
 #include <cassert>
 #include <condition_variable>
@@ -70,33 +69,19 @@ void AudioEngine::start_playback(TimePoint start_time) {
   playback_thread_ = start_channel(sink_, &AudioEngine::run_playback);
 }
 
-void AudioEngine::add_frame(const Speaker& speaker, Duration deadline, EncodedFrame frame) {
+void AudioEngine::add_frame(const AudioMixer::Source& source, Duration deadline,
+                            EncodedFrame frame) {
   const std::scoped_lock lock(mutex_);
-  if (!is_playing_) {
-    return;
+  if (is_playing_) {
+    mixer_.add_frame(source, deadline, std::move(frame));
   }
-  // The call with the shortest deadline, then the lowest id, keeps a copy, so that one decoder gets
-  // consecutive frames.
-  for (auto entry = buffers_.lower_bound({speaker.first, CallId{}});
-       entry != buffers_.end() && entry->first.first == speaker.first; ++entry) {
-    if (std::pair(entry->second.get_deadline(), entry->first.second) >
-        std::pair(deadline, speaker.second)) {
-      entry->second.remove_copy(frame);
-    }
-    if (entry->first != speaker && entry->second.has_copy(frame)) {
-      return;
-    }
-  }
-  PlayoutBuffer& buffer = buffers_.try_emplace(speaker, deadline).first->second;
-  buffer.set_deadline(deadline);
-  buffer.add_frame(std::move(frame));
 }
 
 void AudioEngine::set_playing(bool is_playing) {
   const std::scoped_lock lock(mutex_);
   is_playing_ = is_playing;
   if (!is_playing) {
-    buffers_.clear();
+    mixer_.remove_sources();
   }
 }
 
@@ -149,7 +134,7 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
     if (!block) {
       return tl::unexpected(block.error());
     }
-    samples.assign(block->sample_count, 0);
+    samples.resize(block->sample_count);
     has_audio = mix_calls(*block, samples);
     sink_.stream->set_deferred(is_recording_deferred_);
     if (Result<void> result = sink_.stream->write_block(samples); !result) {
@@ -161,14 +146,8 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
 
 bool AudioEngine::mix_calls(const PlaybackBlock& block, std::span<float> output) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [call, buffer] : buffers_) {
-    buffer.mix_samples(block.start_time, output, block.deadline_margin);
-  }
-  for (float& sample : output) {
-    sample = std::clamp(sample, -1.0F, 1.0F);
-  }
-  std::erase_if(buffers_, [](const auto& entry) { return entry.second.is_idle(); });
-  return !buffers_.empty();
+  mixer_.mix_samples(block.start_time, output, block.deadline_margin);
+  return !mixer_.is_idle();
 }
 
 }  // namespace roamlink

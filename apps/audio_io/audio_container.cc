@@ -1,4 +1,4 @@
-#include "audio/audio_container.h"
+#include "audio_io/audio_container.h"
 
 #include <absl/strings/match.h>
 #include <unistd.h>

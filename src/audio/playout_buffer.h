@@ -3,10 +3,11 @@
 #include <deque>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "audio/opus_codec.h"
-#include "roamlink/types.h"
+#include "roamlink/call.h"
 
 namespace roamlink {
 
@@ -14,10 +15,17 @@ struct EncodedFrame {
   std::uint64_t sequence = 0;
   TimePoint submit_time;  ///< When the peer submitted the frame, on the local clock.
   Bytes packet;
+  bool ends_talkspurt = false;
 };
 
+/// `now` is the time at which `frame` was received.
+[[nodiscard]] inline EncodedFrame to_encoded_frame(Frame frame, TimePoint now) {
+  return {frame.sequence, now - frame.age, std::move(frame.payload), frame.ends_talkspurt};
+}
+
 /// Turns one call's frames into continuous audio. A frame normally starts 30 ms before its deadline
-/// and never after it. Missing frames are concealed. Reads no clock. Not thread-safe.
+/// and never after it. Missing frames are concealed, and drift between the sample clocks is
+/// corrected. Reads no clock. Not thread-safe.
 class PlayoutBuffer {
  public:
   explicit PlayoutBuffer(Duration deadline) : deadline_(deadline) {}
@@ -45,6 +53,8 @@ class PlayoutBuffer {
   /// Appends decoded, concealed or silent samples that start at `time`. Silence ends where the next
   /// frame is due, or after `max_silence_count` samples.
   void produce_samples(TimePoint time, std::size_t max_silence_count);
+  /// Decodes the oldest frame, which starts `advance` before its target time.
+  void play_frame(Duration advance);
 
   Duration deadline_;
   SpeechDecoder decoder_;
@@ -54,6 +64,8 @@ class PlayoutBuffer {
   /// The sequence that continues the audio with no gap; empty unless a frame was just decoded.
   std::optional<std::uint64_t> contiguous_sequence_;
   int remaining_concealment_count_ = 0;
+  Duration initial_advance_{};  ///< Of the first of the current contiguous frames.
+  Duration drift_{};            ///< The mean by which their advance exceeds that.
 };
 
 }  // namespace roamlink
