@@ -122,6 +122,9 @@ class EndpointCore {
   [[nodiscard]] std::string_view get_peer_version_error() const;
   /// Returns `EndpointStatus::time_reference_conflict_count`, in constant time.
   [[nodiscard]] std::uint64_t get_time_reference_conflict_count() const;
+  /// Returns whether the link `id` exists and persistently drops over 10% of its voice without
+  /// building a queue, as where a carrier throttles UDP. A driver can then add a link over TCP.
+  [[nodiscard]] bool is_link_lossy(LinkId id) const;
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   [[nodiscard]] std::optional<PeerStatus> get_peer_status(std::string_view peer,
                                                           TimePoint now) const;

@@ -20,14 +20,11 @@ enum class CandidateChange : std::uint8_t {
   kReachability,  ///< A link has a new address, or has reached the pool.
 };
 
-/// A link that loses more cannot carry a call, so a dependent link may replace it.
-inline constexpr float kMaxUsableLossRatio = 0.1F;
-
 /// What the device's own calls have observed on one link. Times are `kDistantPast` if never.
 struct LinkFeedback {
   TimePoint decrease_time = kDistantPast;  ///< When a queue or a policer last lowered its budget.
   TimePoint timely_time = kDistantPast;    ///< The send time of the last packet that met no queue.
-  float loss_ratio = 0;                    ///< Of recent media, in the worse direction.
+  bool is_lossy = false;  ///< See `EndpointCore::is_link_lossy`.
 };
 
 /// The device's half of the call core; Channel is the connection's. It owns what belongs to a link

@@ -216,8 +216,7 @@ bool LinkMonitor::is_uplink_congested(TimePoint now) const {
 
 LinkFeedback LinkMonitor::get_feedback(TimePoint now) const {
   LinkFeedback feedback = feedback_;
-  feedback.loss_ratio =
-      std::max(uplink_.get_limit(now).loss_ratio, downlink_.get_limit(now).loss_ratio);
+  feedback.is_lossy = uplink_.get_limit(now).is_lossy || downlink_.get_limit(now).is_lossy;
   return feedback;
 }
 

@@ -9,35 +9,31 @@ namespace {
 constexpr Duration kSwitchCost = 10ms;
 
 /// In descending order of preference.
-enum class Tier : std::uint8_t { kWorking, kUnconfirmed, kDependent, kSuspect, kDown, kIsolated };
+enum class Tier : std::uint8_t { kHealthy, kDependent, kLossy, kUnconfirmed, kSuspect, kDown, kIsolated };
 
-bool is_healthy_and_independent(const RankedLink& link) {
+Tier get_tier(const RankedLink& link) {
   const LinkSnapshot& snapshot = link.snapshot;
-  return !link.is_dependent && link.has_reached_pool && snapshot.state == LinkState::kUp &&
-         std::max(snapshot.uplink.loss_ratio, snapshot.downlink.loss_ratio) < kMaxUsableLossRatio;
-}
-
-Tier get_tier(const RankedLink& link, bool has_healthy_link) {
   if (!link.has_bindings) return Tier::kIsolated;
-  if (link.snapshot.state == LinkState::kDown) return Tier::kDown;
-  if (link.snapshot.state == LinkState::kSuspect) return Tier::kSuspect;
-  if (link.is_dependent && has_healthy_link) return Tier::kDependent;
-  return link.has_reached_pool ? Tier::kWorking : Tier::kUnconfirmed;
+  if (snapshot.state == LinkState::kDown) return Tier::kDown;
+  if (snapshot.state == LinkState::kSuspect) return Tier::kSuspect;
+  if (!link.has_reached_pool) return Tier::kUnconfirmed;
+  if (snapshot.uplink.is_lossy || snapshot.downlink.is_lossy) return Tier::kLossy;
+  return link.is_dependent ? Tier::kDependent : Tier::kHealthy;
 }
 
 bool has_room_for_copies(const RankedLink& link) {
-  const LinkSnapshot& snapshot = link.snapshot;
-  return snapshot.state == LinkState::kUp && !link.is_dependent && !link.is_metered &&
-         !snapshot.uplink.is_congested && !snapshot.downlink.is_congested;
+  if (link.snapshot.state != LinkState::kUp || link.is_dependent || link.is_metered) return false;
+  // Only its copies can show that a lossy link has recovered, and they build no queue.
+  return get_tier(link) == Tier::kLossy ||
+         (!link.snapshot.uplink.is_congested && !link.snapshot.downlink.is_congested);
 }
 
 }  // namespace
 
 void rank_links(std::span<RankedLink> links, std::optional<LinkId> incumbent) {
-  const bool has_healthy_link = std::ranges::any_of(links, is_healthy_and_independent);
   std::ranges::sort(links, {}, [&](const RankedLink& link) {
     const LinkSnapshot& snapshot = link.snapshot;
-    return std::tuple(get_tier(link, has_healthy_link),
+    return std::tuple(get_tier(link),
                       snapshot.cost + (snapshot.id == incumbent ? Duration{} : kSwitchCost),
                       snapshot.id);
   });

@@ -28,6 +28,9 @@ class Device : private PeerConnector, private GatewayHost {
   [[nodiscard]] DeviceClock& get_clock() const { return directory_.get_clock(); }
   [[nodiscard]] std::string_view get_pool_error() const { return directory_.get_pool_error(); }
   [[nodiscard]] std::string_view get_peer_version_error() const { return peer_version_error_; }
+  [[nodiscard]] bool is_link_lossy(LinkId id) const {
+    return links_.find_link(id) != nullptr && links_.get_feedback(id).is_lossy;
+  }
   [[nodiscard]] EndpointStatus get_status(TimePoint now) const;
   [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const override;
   /// Returns the connection to `peer`, creating it if necessary.

@@ -327,6 +327,8 @@ std::uint64_t EndpointCore::get_time_reference_conflict_count() const {
   return implementation_->get_clock().get_reference_conflict_count();
 }
 
+bool EndpointCore::is_link_lossy(LinkId id) const { return implementation_->is_link_lossy(id); }
+
 EndpointStatus EndpointCore::get_status(TimePoint now) const {
   EndpointStatus status = implementation_->get_status(now);
   status.time_reference_error = implementation_->get_clock().get_reference_error(now);

@@ -114,8 +114,10 @@ void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
 
 void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received_count,
                                     TimePoint now) {
-  if (!loss_.record_delivery(sent_count, received_count, level_ <= kMaxShortageEntryLevel, now))
-    return;
+  const LossMeter::Conditions conditions{.is_at_min_rate = level_ <= kMaxShortageEntryLevel,
+                                         .has_voice = now - voice_time_ <= kMaxSampleAge,
+                                         .queue_delay = queue_.get_queue_delay()};
+  if (!loss_.record_delivery(sent_count, received_count, conditions, now)) return;
   // Loss alone is no shortage: refusing talkspurts would not repair a bad radio.
   headroom_time_ = now;
   decrease_level(kPolicerExcess, now);
@@ -140,6 +142,7 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .threshold = queue_.get_threshold(),
           .stall_delay = queue_.get_stall_delay(now),
           .loss_ratio = loss_.get_loss_ratio(now),
+          .is_lossy = loss_.is_lossy(now),
           .is_congested = is_congested(now),
           .is_fresh = is_fresh,
           .file_bytes_per_s = files_.get_bytes_per_s(now),

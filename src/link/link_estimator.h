@@ -22,6 +22,7 @@ struct LinkLimit {
   Duration threshold{};    ///< A `queue_delay` above it is congestion.
   Duration stall_delay{};  ///< How long the link has recently held packets back.
   float loss_ratio = 0;
+  bool is_lossy = false;  ///< See `LossMeter::is_lossy`.
   bool is_congested = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.

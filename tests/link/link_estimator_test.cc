@@ -169,6 +169,29 @@ TEST_F(LinkEstimatorTest, RecoversFromLossThatALowRateDoesNotEnd) {
   EXPECT_NEAR(get_limit().loss_ratio, 0.25, 0.03);
 }
 
+TEST_F(LinkEstimatorTest, StaysLossyThroughSilenceUntilVoicePassesWithoutLoss) {
+  send_lossy_packets(1100ms, 2);
+  EXPECT_FALSE(get_limit().is_lossy);
+  send_lossy_packets(600ms, 2);
+  EXPECT_TRUE(get_limit().is_lossy);
+
+  now_ += 60s;
+  send_lossy_packets(600ms, 1000);
+  EXPECT_TRUE(get_limit().is_lossy);
+  send_lossy_packets(1100ms, 1000);
+  EXPECT_FALSE(get_limit().is_lossy);
+}
+
+TEST(LossMeterTest, DoesNotCallOverflowingQueueOrLossWithoutVoiceLossy) {
+  for (const LossMeter::Conditions& conditions :
+       {LossMeter::Conditions{.has_voice = true, .queue_delay = 200ms}, LossMeter::Conditions{}}) {
+    LossMeter meter;
+    TimePoint now{100s};
+    for (; now < TimePoint{105s}; now += 20ms) meter.record_delivery(2, 1, conditions, now);
+    EXPECT_FALSE(meter.is_lossy(now));
+  }
+}
+
 TEST_F(LinkEstimatorTest, IgnoresLowLoss) {
   send_lossy_packets(10s, 25);
   EXPECT_EQ(get_limit().level, 1);

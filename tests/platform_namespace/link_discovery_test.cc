@@ -58,6 +58,23 @@ class LinkDiscoveryTest : public NamespaceTest {
   }
 };
 
+TEST_F(LinkDiscoveryTest, KeepsLinkThroughShortLossOfCarrier) {
+  Observer observer;
+  add_interface("wlan0", "10.0.0.2/24");
+  ASSERT_NO_FATAL_FAILURE(observer.wait_for_link_count(1));
+  const OpenLink link = observer.links[0];
+
+  run_ip("link set far-wlan0 down");
+  ASSERT_OK(observer.discovery.update_links());
+  ASSERT_EQ(observer.links.size(), 1);
+  EXPECT_FALSE(observer.links[0].has_carrier);
+  EXPECT_EQ(observer.links[0].config, link.config);
+
+  run_ip("link set far-wlan0 up");
+  ASSERT_OK(observer.discovery.update_links());
+  EXPECT_THAT(observer.links, ElementsAre(link));
+}
+
 TEST_F(LinkDiscoveryTest, FollowsCarrierAndAddressesAndKeepsPort) {
   Observer observer;
   add_interface("wlan0", "10.0.0.2/24");

@@ -133,12 +133,22 @@ void DeviceNetwork::send_datagram(const Route& route, TrafficClass traffic_class
 
 void DeviceNetwork::handle_server_datagram(const Route& route, ByteView datagram) {
   if (!traversals_.contains(route.link) || servers_->find_service(route.remote) == nullptr) return;
-  const Traversal& traversal = traversals_.at(route.link);
+  Traversal& traversal = traversals_.at(route.link);
+  check_loss(route.link, traversal);
   if (is_server_response(datagram)) traversal.fallback->handle_udp_response(read_clock());
   const auto response = find_relay_message<BindResponse>(datagram);
   if (response && traversal.port_mapper) {
     traversal.port_mapper->handle_observed_address(route.remote, response->observed_address);
   }
+}
+
+void DeviceNetwork::check_loss(LinkId id, Traversal& traversal) {
+  constexpr Duration kCheckInterval = 250ms;
+  const TimePoint now = read_clock();
+  if (now - traversal.loss_check_time < kCheckInterval) return;
+  traversal.loss_check_time = now;
+  const auto is_lossy = [id](EndpointCore& core, TimePoint) -> Result<bool> { return core.is_link_lossy(id); };
+  traversal.fallback->handle_udp_loss(core_.read_core(is_lossy).value_or(false));
 }
 
 void DeviceNetwork::handle_links_changed(const LinkManager::LinkMap& links) {

@@ -45,12 +45,15 @@ class DeviceNetwork final : public DatagramSink,
     std::optional<SocketAddress> mapped_address;
     std::unique_ptr<StreamFallback> fallback;
     std::unique_ptr<PortMapper> port_mapper;
+    TimePoint loss_check_time = kDistantPast;
   };
 
   /// Creates the link's traversal, or replaces the parts that its change invalidates.
   void update_traversal(LinkId id, const OpenLink& link);
   /// Repeats the link's configuration to the core, which then retries unanswered requests.
   void refresh_link(LinkId id, const Traversal& traversal);
+  /// Tells the link's TCP fallback whether the core finds the link lossy. Rate-limited.
+  void check_loss(LinkId id, Traversal& traversal);
   void handle_translator(AddressTranslator translator);
 
   void handle_links_changed(const LinkManager::LinkMap& links) override;

@@ -37,8 +37,9 @@ void LinkDiscovery::update_links_or_log() {
 Result<void> LinkDiscovery::update_links() {
   retry_timer_.set_deadline(read_clock() + kRetryInterval);
   subscription_.discard_notifications();
-  const Result<std::vector<NetworkInterface>> interfaces = read_network_interfaces();
+  Result<std::vector<NetworkInterface>> interfaces = read_network_interfaces();
   if (!interfaces) return tl::unexpected(interfaces.error());
+  const TimePoint carrier_timeout = keep_links_without_carrier(*interfaces, read_clock());
 
   Result<void> result;
   std::vector<OpenLink> links;
@@ -59,8 +60,23 @@ Result<void> LinkDiscovery::update_links() {
   std::erase_if(sockets_, [&](const auto& entry) {
     return std::ranges::count(*interfaces, entry.first.first, &NetworkInterface::index) == 0;
   });
-  if (result && !has_deferred_change) retry_timer_.set_deadline(kNever);
+  const bool needs_retry = !result || has_deferred_change;
+  retry_timer_.set_deadline(std::min(carrier_timeout, needs_retry ? read_clock() + kRetryInterval : kNever));
   return result;
+}
+
+TimePoint LinkDiscovery::keep_links_without_carrier(std::span<NetworkInterface> interfaces, TimePoint now) {
+  std::map<int, TimePoint> previous_times = std::exchange(carrier_loss_times_, {});
+  TimePoint timeout = kNever;
+  for (NetworkInterface& interface : interfaces) {
+    if (!interface.lacks_carrier || std::ranges::count(links_, interface.index, &OpenLink::interface_index) == 0) continue;
+    const TimePoint loss_time = previous_times.try_emplace(interface.index, now).first->second;
+    if (now >= loss_time + kCarrierTimeout) continue;
+    interface.is_up = true;
+    carrier_loss_times_[interface.index] = loss_time;
+    timeout = std::min(timeout, loss_time + kCarrierTimeout);
+  }
+  return timeout;
 }
 
 bool LinkDiscovery::select_addresses(SelectedLink& link) {
@@ -104,7 +120,8 @@ void LinkDiscovery::start_probe(int interface_index, AddressState& state) try {
 Result<OpenLink> LinkDiscovery::open_link(SelectedLink selected) {
   OpenLink link{.config = std::move(selected.config),
                 .interface_index = selected.interface_index,
-                .gateways = std::move(selected.gateways)};
+                .gateways = std::move(selected.gateways),
+.has_carrier = !carrier_loss_times_.contains(selected.interface_index)};
   for (SocketAddress& address : link.config.addresses) {
     const SocketKey key(link.interface_index, address.get_family());
     if (!sockets_.contains(key)) {

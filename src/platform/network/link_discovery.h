@@ -17,6 +17,10 @@ namespace roamlink {
 /// not be the media thread's.
 class LinkDiscovery {
  public:
+  /// An interface stays a link for this long without a carrier. A roam between access points is
+  /// much shorter, and keeps its addresses, NAT mappings and TCP connections.
+  static constexpr Duration kCarrierTimeout = 1s;
+
   struct Listener {
     /// Receives the complete set of links.
     std::function<void(std::vector<OpenLink> links)> on_links;
@@ -45,6 +49,8 @@ class LinkDiscovery {
   };
 
   void update_links_or_log();
+  /// Sets `is_up` of the links that lost their carrier recently. Returns when the first expires.
+  TimePoint keep_links_without_carrier(std::span<NetworkInterface> interfaces, TimePoint now);
   /// Replaces the addresses in the configuration of `link`. Returns whether a change is deferred.
   bool select_addresses(SelectedLink& link);
   void start_probe(int interface_index, AddressState& state);
@@ -60,6 +66,7 @@ class LinkDiscovery {
   std::map<SocketKey, LinkSockets> sockets_;
   std::vector<ProbeTarget> probe_targets_;
   std::map<int, AddressState> address_states_;  // By interface index.
+  std::map<int, TimePoint> carrier_loss_times_;  // Likewise.
   std::vector<OpenLink> links_;
   std::string logged_error_;
   Timer retry_timer_;

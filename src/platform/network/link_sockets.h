@@ -30,6 +30,9 @@ struct OpenLink {
   /// The interface to which the sockets are bound, or 0 for a link of the application.
   int interface_index = 0;
   std::vector<SocketAddress> gateways;
+  /// False during a short loss of the carrier. Nothing is sent then: the kernel would fail to
+  /// resolve the gateway's address, and wait for 1 s before it tries again.
+  bool has_carrier = true;
 
   /// Returns whether the link has routable IPv6 and no routable IPv4, so that it tries NAT64.
   [[nodiscard]] bool uses_nat64() const;

@@ -92,7 +92,8 @@ void add_interface(const nlmsghdr* message, InterfaceMap& interfaces) {
       .mtu = get_number(attributes, IFLA_MTU),
       .is_loopback = (header.ifi_flags & IFF_LOOPBACK) != 0,
       // IFF_RUNNING follows the carrier only after up to a second.
-      .is_up = (header.ifi_flags & IFF_UP) != 0 && (header.ifi_flags & IFF_LOWER_UP) != 0};
+      .is_up = (header.ifi_flags & IFF_UP) != 0 && (header.ifi_flags & IFF_LOWER_UP) != 0,
+      .lacks_carrier = (header.ifi_flags & (IFF_UP | IFF_LOWER_UP)) == IFF_UP};
   if (const auto info = attributes.find(IFLA_LINKINFO); info != attributes.end()) {
     interface.driver_kind = get_text(parse_attributes(mnl_attr_get_payload(info->second),
                                                       mnl_attr_get_payload_len(info->second)),

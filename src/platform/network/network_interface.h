@@ -46,6 +46,8 @@ struct NetworkInterface {
   bool is_loopback = false;
   /// Administratively up, with a carrier.
   bool is_up = false;
+  /// Administratively up, without a carrier.
+  bool lacks_carrier = false;
   /// Addresses that can be a source, in the kernel's order of preference.
   std::vector<InterfaceAddress> addresses;
   /// The distinct next hops of the routes through this interface, in any table. A default route

@@ -55,7 +55,7 @@ void StreamFallback::replace_outdated_connections() {
 void StreamFallback::handle_udp_request(const SocketAddress& remote, TimePoint send_time) {
   const ServerIndex::Service* const service = host_.get_servers().find_service(remote);
   const bool is_isolated = link_.config.kind == LinkKind::kMesh && link_.gateways.empty();
-  if (service == nullptr || is_isolated) return;
+  if (service == nullptr || is_isolated || !link_.has_carrier) return;
   const std::vector<ServerInfo>& servers = host_.get_servers().get_servers();
   if (service->channel == StreamChannel::kRelay) {
     detector_.record_bind_request(servers[service->server_index].id, servers.size() == 1,
@@ -74,14 +74,20 @@ void StreamFallback::handle_udp_response(TimePoint now) {
   update_state();
 }
 
+void StreamFallback::handle_udp_loss(bool is_lossy) {
+  if (std::exchange(is_lossy_, is_lossy) || is_lossy) update_state();
+}
+
 void StreamFallback::update_state() {
   const TimePoint now = read_clock();
   const TimePoint blocked_time = detector_.get_blocked_time();
-  if (blocked_time <= now) {
+  if (blocked_time <= now || is_lossy_) {
     // Attempts repeat only with the link's UDP requests, so they never wake an idle radio.
     close_time_ = kNever;
     timer_.set_deadline(kNever);
-    if (!stream_link_) connect_to_home_servers();
+    if (stream_link_) return;
+    if (blocked_time <= now) host_.handle_unanswered_link();
+    connect_to_home_servers();
     return;
   }
   if (close_time_ <= now) close_tunnel();
@@ -89,7 +95,6 @@ void StreamFallback::update_state() {
 }
 
 void StreamFallback::connect_to_home_servers() {
-  host_.handle_unanswered_link();
   if (!is_enabled_) return;
   if (!tunnel_) {
     tunnel_.emplace(loop_, link_, host_.get_translator(), host_.get_tls_context(),
@@ -115,7 +120,7 @@ void StreamFallback::handle_datagrams(std::span<const ReceivedDatagram> datagram
 void StreamFallback::send_datagram(const SocketAddress& remote, TrafficClass traffic_class,
                                    ByteView payload, TimePoint queue_time) {
   const ServerIndex::Service* const service = host_.get_servers().find_service(remote);
-  if (service == nullptr || !tunnel_) return;
+  if (service == nullptr || !tunnel_ || !link_.has_carrier) return;
   unanswered_send_time_ = std::min(unanswered_send_time_, queue_time);
   if (queue_time - unanswered_send_time_ > kStreamResponseTimeout) {
     unanswered_send_time_ = queue_time;

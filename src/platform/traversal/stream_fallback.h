@@ -33,8 +33,8 @@ class TraversalHost {
   virtual void deliver_datagrams(LinkId link, std::span<const ReceivedDatagram> datagrams) = 0;
 };
 
-/// Adds a relay-only link over TCP while one UDP link gets no answers from the servers, and removes
-/// it when answers return. Used only on its loop's thread.
+/// Adds a relay-only link over TCP while one UDP link gets no answers from the servers or loses
+/// much of its voice, and removes it when that ends. Used only on its loop's thread.
 class StreamFallback {
  public:
   /// How long both links exist, so that UDP paths have leases before the TCP paths end.
@@ -55,6 +55,9 @@ class StreamFallback {
   void handle_udp_request(const SocketAddress& remote, TimePoint send_time);
   /// Records a response of the registry or relay protocol on the UDP link.
   void handle_udp_response(TimePoint now);
+  /// Applies `EndpointCore::is_link_lossy` of the UDP link. While that holds, each call also retries
+  /// the connections.
+  void handle_udp_loss(bool is_lossy);
 
   /// Sends a datagram of the link `get_stream_link()`. Drops it unless `remote` is a server.
   void send_datagram(const SocketAddress& remote, TrafficClass traffic_class, ByteView payload,
@@ -71,6 +74,7 @@ class StreamFallback {
   TraversalHost& host_;
   OpenLink link_;
   bool is_enabled_;
+  bool is_lossy_ = false;
   UdpBlockDetector detector_;
   TimePoint close_time_ = kNever;
   TimePoint unanswered_send_time_ = kNever;  ///< The first send since the tunnel last received.
