@@ -24,7 +24,7 @@ enum class CandidateChange : std::uint8_t {
 struct LinkFeedback {
   TimePoint decrease_time = kDistantPast;  ///< When a queue or a policer last lowered its budget.
   TimePoint timely_time = kDistantPast;    ///< The send time of the last packet that met no queue.
-  bool is_lossy = false;  ///< See `EndpointCore::is_link_lossy`.
+  bool is_lossy = false;                   ///< See `EndpointCore::is_link_lossy`.
 };
 
 /// The device's half of the call core; Channel is the connection's. It owns what belongs to a link

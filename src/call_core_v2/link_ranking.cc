@@ -9,7 +9,15 @@ namespace {
 constexpr Duration kSwitchCost = 10ms;
 
 /// In descending order of preference.
-enum class Tier : std::uint8_t { kHealthy, kDependent, kLossy, kUnconfirmed, kSuspect, kDown, kIsolated };
+enum class Tier : std::uint8_t {
+  kHealthy,
+  kDependent,
+  kLossy,
+  kUnconfirmed,
+  kSuspect,
+  kDown,
+  kIsolated
+};
 
 Tier get_tier(const RankedLink& link) {
   const LinkSnapshot& snapshot = link.snapshot;

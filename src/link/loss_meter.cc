@@ -46,7 +46,8 @@ bool LossMeter::record_delivery(std::size_t sent_count, std::size_t received_cou
   if (conditions.has_voice) judge_period(has_loss, now);
   max_queue_delay_ = {};
   lossy_period_count_ = has_loss ? lossy_period_count_ + 1 : 0;
-  min_rate_lossy_period_count_ = has_loss && conditions.is_at_min_rate ? min_rate_lossy_period_count_ + 1 : 0;
+  min_rate_lossy_period_count_ =
+      has_loss && conditions.is_at_min_rate ? min_rate_lossy_period_count_ + 1 : 0;
   if (min_rate_lossy_period_count_ >= kMinLossyPeriodCount)
     random_loss_end_time_ = now + kLossMemory;
   return lossy_period_count_ >= kMinLossyPeriodCount && now >= random_loss_end_time_;

@@ -35,7 +35,7 @@ class LossMeter {
   int min_rate_lossy_period_count_ = 0;  ///< Those of them at the minimum rate.
   TimePoint random_loss_end_time_ = kDistantPast;
   Duration max_queue_delay_{};  ///< In the current period.
-  int drop_score_ = 0;          ///< Rises with each period of loss without a queue, and falls without loss.
+  int drop_score_ = 0;  ///< Rises with each period of loss without a queue, and falls without loss.
   TimePoint lossy_end_time_ = kDistantPast;
 };
 

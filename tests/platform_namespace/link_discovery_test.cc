@@ -65,13 +65,13 @@ TEST_F(LinkDiscoveryTest, KeepsLinkThroughShortLossOfCarrier) {
   const OpenLink link = observer.links[0];
 
   run_ip("link set far-wlan0 down");
-  ASSERT_OK(observer.discovery.update_links());
+  ASSERT_THAT(observer.discovery.update_links(), IsOk());
   ASSERT_EQ(observer.links.size(), 1);
   EXPECT_FALSE(observer.links[0].has_carrier);
   EXPECT_EQ(observer.links[0].config, link.config);
 
   run_ip("link set far-wlan0 up");
-  ASSERT_OK(observer.discovery.update_links());
+  ASSERT_THAT(observer.discovery.update_links(), IsOk());
   EXPECT_THAT(observer.links, ElementsAre(link));
 }
 

@@ -147,7 +147,9 @@ void DeviceNetwork::check_loss(LinkId id, Traversal& traversal) {
   const TimePoint now = read_clock();
   if (now - traversal.loss_check_time < kCheckInterval) return;
   traversal.loss_check_time = now;
-  const auto is_lossy = [id](EndpointCore& core, TimePoint) -> Result<bool> { return core.is_link_lossy(id); };
+  const auto is_lossy = [id](EndpointCore& core, TimePoint) -> Result<bool> {
+    return core.is_link_lossy(id);
+  };
   traversal.fallback->handle_udp_loss(core_.read_core(is_lossy).value_or(false));
 }
 

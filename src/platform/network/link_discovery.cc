@@ -61,15 +61,19 @@ Result<void> LinkDiscovery::update_links() {
     return std::ranges::count(*interfaces, entry.first.first, &NetworkInterface::index) == 0;
   });
   const bool needs_retry = !result || has_deferred_change;
-  retry_timer_.set_deadline(std::min(carrier_timeout, needs_retry ? read_clock() + kRetryInterval : kNever));
+  retry_timer_.set_deadline(
+      std::min(carrier_timeout, needs_retry ? read_clock() + kRetryInterval : kNever));
   return result;
 }
 
-TimePoint LinkDiscovery::keep_links_without_carrier(std::span<NetworkInterface> interfaces, TimePoint now) {
+TimePoint LinkDiscovery::keep_links_without_carrier(std::span<NetworkInterface> interfaces,
+                                                    TimePoint now) {
   std::map<int, TimePoint> previous_times = std::exchange(carrier_loss_times_, {});
   TimePoint timeout = kNever;
   for (NetworkInterface& interface : interfaces) {
-    if (!interface.lacks_carrier || std::ranges::count(links_, interface.index, &OpenLink::interface_index) == 0) continue;
+    if (!interface.lacks_carrier ||
+        std::ranges::count(links_, interface.index, &OpenLink::interface_index) == 0)
+      continue;
     const TimePoint loss_time = previous_times.try_emplace(interface.index, now).first->second;
     if (now >= loss_time + kCarrierTimeout) continue;
     interface.is_up = true;
@@ -121,7 +125,7 @@ Result<OpenLink> LinkDiscovery::open_link(SelectedLink selected) {
   OpenLink link{.config = std::move(selected.config),
                 .interface_index = selected.interface_index,
                 .gateways = std::move(selected.gateways),
-.has_carrier = !carrier_loss_times_.contains(selected.interface_index)};
+                .has_carrier = !carrier_loss_times_.contains(selected.interface_index)};
   for (SocketAddress& address : link.config.addresses) {
     const SocketKey key(link.interface_index, address.get_family());
     if (!sockets_.contains(key)) {

@@ -65,7 +65,7 @@ class LinkDiscovery {
   /// Kept while the interface exists, so that a link that returns has its port and NAT mappings.
   std::map<SocketKey, LinkSockets> sockets_;
   std::vector<ProbeTarget> probe_targets_;
-  std::map<int, AddressState> address_states_;  // By interface index.
+  std::map<int, AddressState> address_states_;   // By interface index.
   std::map<int, TimePoint> carrier_loss_times_;  // Likewise.
   std::vector<OpenLink> links_;
   std::string logged_error_;

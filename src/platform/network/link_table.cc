@@ -70,7 +70,8 @@ void LinkTable::send_datagram(const Route& route, TrafficClass traffic_class, By
   Slot& slot = slots_.at(to_underlying(route.link));
   const std::optional<SocketAddress> remote =
       translator_.to_wire_address(route.remote, slot.uses_nat64);
-  if (slot.link && slot.link->get_link().has_carrier && remote) slot.link->queue_datagram(*remote, traffic_class, payload);
+  if (slot.link && slot.link->get_link().has_carrier && remote)
+    slot.link->queue_datagram(*remote, traffic_class, payload);
 }
 
 bool LinkTable::handle_stun_datagram(const Route& route, ByteView datagram, TimePoint now) {

@@ -55,8 +55,8 @@ class StreamFallback {
   void handle_udp_request(const SocketAddress& remote, TimePoint send_time);
   /// Records a response of the registry or relay protocol on the UDP link.
   void handle_udp_response(TimePoint now);
-  /// Applies `EndpointCore::is_link_lossy` of the UDP link. While that holds, each call also retries
-  /// the connections.
+  /// Applies `EndpointCore::is_link_lossy` of the UDP link. While that holds, each call also
+  /// retries the connections.
   void handle_udp_loss(bool is_lossy);
 
   /// Sends a datagram of the link `get_stream_link()`. Drops it unless `remote` is a server.
