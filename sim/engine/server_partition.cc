@@ -107,6 +107,7 @@ void ServerPartition::accept_datagram(DatagramPointer datagram) {
 
 void ServerPartition::run_relay() {
   for (; !relay_queue_.empty(); relay_queue_.pop_front()) {
+    relay_defects_.modify_input(*relay_queue_.front().datagram);
     relay_datagram(*relay_queue_.front().datagram, now_ - relay_queue_.front().arrival_time);
   }
   if (relay_->get_next_timeout() <= read_clock()) {
@@ -147,24 +148,13 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
     charge_relay((output_count - 1) * pool_.relay_datagram_cost * kSendCostPercent / 100);
   const auto [dropped, is_duplicate] = relay_tracker_.end_input(now_);
   if (is_duplicate) get_trace().add_datagram(datagram, std::nullopt, now_);
-  if (pool_.forwards_without_proof)
-    forward_without_proof(datagram, packet_count > 0 && dropped.empty());
+  for (const RelayDefects::Output& output :
+       relay_defects_.list_extra_outputs(datagram, packet_count > 0 && dropped.empty(), now_)) {
+    send_datagram(ServerPort::kRelay, output.destination, output.origin, output.payload, now_);
+  }
   for (const RelayedPacket& packet : dropped) {
     record_drop({datagram.source, datagram.destination, packet.origin}, DropCause::kNotForwarded,
                 now_);
-  }
-}
-
-void ServerPartition::forward_without_proof(const Datagram& datagram, bool is_forwarded) {
-  const std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
-  if (!message || is_forwarded) return;
-  if (const auto* request = std::get_if<BindRequest>(&*message)) {
-    unproven_addresses_[make_binding_id(request->device, request->link)] = datagram.source;
-  } else if (datagram.origin.has_media && std::holds_alternative<ForwardRequest>(*message)) {
-    const auto& forward = std::get<ForwardRequest>(*message);
-    const auto address = unproven_addresses_.find(std::get<BindingId>(forward.destination));
-    if (address == unproven_addresses_.end()) return;
-    send_datagram(ServerPort::kRelay, address->second, datagram.origin, forward.packet, now_);
   }
 }
 
@@ -174,6 +164,7 @@ int ServerPartition::drain_relay(RunTime send_time) {
     DatagramOrigin origin =
         relay_tracker_.match_output(output->payload, send_time, now_)
             .value_or(DatagramOrigin{.send_time = now_, .traffic_class = output->traffic_class});
+    relay_defects_.observe_output(output->flow.remote, origin);
     origin.is_for_gateway = output->flow.channel != 0;
     add_to_bucket<std::uint64_t>(
         record_.relay_bytes, now_,

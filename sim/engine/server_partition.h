@@ -7,6 +7,7 @@
 #include "registry/registry_server.h"
 #include "relay/relay_server.h"
 #include "sim/engine/partition.h"
+#include "sim/engine/relay_defects.h"
 #include "sim/network/relay_tracker.h"
 
 namespace roamlink::sim {
@@ -45,8 +46,6 @@ class ServerPartition final : public Partition {
   void charge_registry(Duration cost);
   void schedule_timer();
 
-  /// Acts as a relay that takes the source of any bind request for proven.
-  void forward_without_proof(const Datagram& datagram, bool is_forwarded);
   /// Returns the number of datagrams that it sent.
   int drain_relay(RunTime send_time);
   void send_datagram(ServerPort port, const SocketAddress& remote, const DatagramOrigin& origin,
@@ -74,8 +73,7 @@ class ServerPartition final : public Partition {
   RunTime registry_idle_time_{};
 
   std::optional<RelayServer> relay_;
-  /// For `forward_without_proof`: the source of the last bind request of each binding.
-  absl::flat_hash_map<BindingId, SocketAddress> unproven_addresses_;
+  RelayDefects relay_defects_{pool_, *identity_};
   std::deque<QueuedDatagram> relay_queue_;  ///< Only fills while the process is paused.
   std::vector<RunTime> relay_idle_times_;
   RelayTracker relay_tracker_;

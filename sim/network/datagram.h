@@ -71,7 +71,7 @@ struct DatagramOrigin {
   bool is_for_gateway = false;   ///< This hop ends at a crew gateway, which is to forward it.
   bool is_from_gateway = false;  ///< `phone` forwards it for another.
   HopRole hop_role = HopRole::kNone;
-  DeviceId listener{};  ///< Of a short flow packet, whose header omits it.
+  DeviceId listener{};  ///< Of a flow packet.
   std::optional<FirstHop> first_hop;
   std::optional<RelayDelivery> relay_delivery;
 };

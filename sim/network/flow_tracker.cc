@@ -26,6 +26,7 @@ void FlowTracker::observe_send(Datagram& datagram) {
     set_connection(hop.connection, to_underlying(hop.listener), origin);
   } else if (const auto* long_packet = layers.find_hop_request<LongFlowPacket>()) {
     const DeviceId listener = long_packet->listener;
+    origin.listener = listener;
     if (origin.connection_id) {
       connections_[listener] = *origin.connection_id;
       hops_[long_packet->hop] = {server, listener, get_shard_byte(layers.relay_datagram),

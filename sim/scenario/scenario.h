@@ -242,7 +242,10 @@ struct PoolSettings {
   Duration fsync_time = 2ms;
   bool has_ipv6 = true;
   bool is_shedding_enabled = true;
-  bool forwards_without_proof = false;  ///< A planted defect, for the test of the P1 checker.
+  /// Planted defects, for the tests of the P1 checker.
+  bool forwards_without_proof = false;
+  bool ignores_unanswered_media = false;
+  bool ignores_handovers = false;
   bool votes_before_fsync = false;
   bool skips_recovery = false;
   Duration relay_datagram_cost = 8300ns;

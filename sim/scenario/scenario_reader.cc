@@ -190,6 +190,8 @@ void read_pool(TableReader& reader, PoolSettings& pool) {
   reader.read("has_ipv6", pool.has_ipv6);
   reader.read("is_shedding_enabled", pool.is_shedding_enabled);
   reader.read("forwards_without_proof", pool.forwards_without_proof);
+  reader.read("ignores_unanswered_media", pool.ignores_unanswered_media);
+  reader.read("ignores_handovers", pool.ignores_handovers);
   reader.read("votes_before_fsync", pool.votes_before_fsync);
   reader.read("skips_recovery", pool.skips_recovery);
   reader.read("relay_datagram_cost_us", pool.relay_datagram_cost);

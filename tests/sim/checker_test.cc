@@ -1,4 +1,5 @@
 #include "base/random.h"
+#include "call_core/local_links.h"
 #include "crypto/relay_authentication.h"
 #include "roamlink/transfer_manager.h"
 #include "sim/record/lease_checker.h"
@@ -70,6 +71,26 @@ TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
          make_fault("a", "nat_rebind", "indexes=[1], start_s=10")});
     EXPECT_EQ(run.summary.violations.get_count(Check::kMediaWithoutLease) > 0, is_planted);
   }
+}
+
+/// Returns the violations of `check` when the listeners of two calls exchange their addresses.
+std::uint64_t count_takeover_violations(Check check, const Overrides& defects = {}) {
+  Overrides overrides = {
+      "populations.phone={count=4, crew_size=4, links=['lte']}", "links.lte.ipv6_share=0",
+      make_fault("a", "nat_rebind", "indexes=[1, 2], start_s=10, reassigns_addresses=true")};
+  overrides.insert(overrides.end(), defects.begin(), defects.end());
+  return TestRun(overrides).summary.violations.get_count(check);
+}
+
+TEST(CheckerTest, P1FiresIfASpeakerIgnoresUnansweredMedia) {
+  EXPECT_EQ(count_takeover_violations(Check::kStrayMedia), 0U);
+  EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {"tuning.skips_leases=true"}), 0U);
+}
+
+TEST(CheckerTest, P1FiresIfARelayIgnoresUnansweredMediaOrHandovers) {
+  if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
+  for (const char* defect : {"pool.ignores_unanswered_media=true", "pool.ignores_handovers=true"})
+    EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {defect}), 0U) << defect;
 }
 
 TEST(CheckerTest, P1CountsTheProofThatReachesTheRelayFirst) {
