@@ -82,15 +82,13 @@ std::uint64_t count_takeover_violations(Check check, const Overrides& defects = 
   return TestRun(overrides).summary.violations.get_count(check);
 }
 
-TEST(CheckerTest, P1FiresIfASpeakerIgnoresUnansweredMedia) {
+TEST(CheckerTest, P1FiresIfASpeakerOrARelayIgnoresUnansweredMedia) {
   EXPECT_EQ(count_takeover_violations(Check::kStrayMedia), 0U);
-  EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {"tuning.skips_leases=true"}), 0U);
-}
-
-TEST(CheckerTest, P1FiresIfARelayIgnoresUnansweredMediaOrHandovers) {
   if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
-  for (const char* defect : {"pool.ignores_unanswered_media=true", "pool.ignores_handovers=true"})
+  for (const char* defect : {"tuning.skips_leases=true", "pool.ignores_unanswered_media=true",
+                             "pool.ignores_handovers=true"}) {
     EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {defect}), 0U) << defect;
+  }
 }
 
 TEST(CheckerTest, P1CountsTheProofThatReachesTheRelayFirst) {
