@@ -32,6 +32,8 @@ class InputClock {
   [[nodiscard]] Duration get_wait_time() const { return wait_time_; }
   /// Returns whether that datagram has, or may have, waited too long to be answered.
   [[nodiscard]] bool is_request_expired() const { return max_wait_time_ > kMaxRequestWait; }
+  /// Returns until when datagrams are presumed to wait in a socket. Work that can wait should.
+  [[nodiscard]] TimePoint get_backlog_end_time() const { return backlog_end_time_; }
   /// Returns when the clock last gained or lost an unknown time, or `kDistantPast`.
   [[nodiscard]] TimePoint get_discontinuity_time() const { return discontinuity_time_; }
   /// Returns how much of the latest stall lies after `time`.
@@ -53,7 +55,7 @@ class InputClock {
     const bool may_precede_stall = arrival_time == kNever && now - stall_end_time_ < kTolerance;
     max_wait_time_ = may_precede_stall ? now - stall_start_time_ : wait_time_;
     if (wait_time_ > kTolerance) {
-      catch_up_time_ = now + kTolerance;
+      catch_up_time_ = backlog_end_time_ = now + kTolerance;
       has_backlog_ = true;
       input_time_ = std::max(input_time_, arrival_time);
     }
@@ -96,6 +98,7 @@ class InputClock {
   TimePoint input_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;
   TimePoint catch_up_time_ = kDistantPast;
+  TimePoint backlog_end_time_ = kDistantPast;
   TimePoint advance_time_ = kDistantPast;
   TimePoint timeout_ = kNever;
   TimePoint stall_start_time_ = kDistantPast;

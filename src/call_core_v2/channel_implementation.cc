@@ -97,21 +97,34 @@ void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot&
       payload.acknowledgement = state_.make_acknowledgement();
       return;
     case DueField::kChallenge:
-      payload.challenge = paths_.create_challenge(path.id, now);
-      payload.is_urgent |= liveness_.is_in_doubt();
-      return;
-    case DueField::kChallengeRequest:
-      payload.requests_challenge = true;
+      return attach_challenge(path.id, payload, now);
+    case DueField::kPathCheck: {
+      const std::span<const v2::DueCheck> checks = paths_.get_due_checks();
+      const auto check = std::ranges::find_if(
+          checks, [&](const v2::DueCheck& each) { return each.path == path.id && !each.is_probe; });
+      if (check == checks.end()) return;
+      payload.requests_challenge = check->requests_challenge;
+      return attach_challenge(path.id, payload, now);
+    }
+    case DueField::kLivenessCheck:
+      if (!liveness_.has_check()) return;
+      attach_challenge(path.id, payload, now);
+      // The peer answers a search through a relay without the candidates.
+      if (liveness_.is_in_doubt() && path.kind == v2::PathKind::kRelayed) return;
+      [[fallthrough]];
+    case DueField::kCandidates:
+      if (may_announce_candidates()) state_.attach_candidates(payload);
       return;
     case DueField::kCallList:
       return state_.attach_call_list(payload);
-    case DueField::kCandidates:
-      // The peer answers a search through a relay without them.
-      if (may_announce_candidates() &&
-          (!payload.is_urgent || !payload.responses.empty() || path.kind != v2::PathKind::kRelayed))
-        state_.attach_candidates(payload);
-      return;
   }
+}
+
+void Channel::Implementation::attach_challenge(PathId path, RealtimePayload& payload,
+                                               TimePoint now) {
+  if (!payload.challenge) payload.challenge = paths_.create_challenge(path, now);
+  payload.is_urgent |= liveness_.is_in_doubt();
+  state_.attach_call_list(payload);
 }
 
 void Channel::Implementation::stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) {
@@ -182,12 +195,9 @@ void Channel::Implementation::mark_due_checks(TimePoint now) {
   for (const v2::DueCheck& check : paths_.get_due_checks()) {
     if (check.is_probe) {
       builder_.mark_probe(check.path, now, check.priority);
-      continue;
+    } else {
+      builder_.mark_field(DueField::kPathCheck, check.path, check.priority, now);
     }
-    builder_.mark_field(DueField::kChallenge, check.path, check.priority, now);
-    builder_.mark_field(DueField::kCallList, check.path, check.priority, now);
-    if (check.requests_challenge)
-      builder_.mark_field(DueField::kChallengeRequest, check.path, check.priority, now);
   }
 }
 

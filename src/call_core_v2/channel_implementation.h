@@ -39,6 +39,7 @@ class Channel::Implementation final : v2::FieldProvider {
                   TimePoint now) override;
   void stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) override;
 
+  void attach_challenge(PathId path, RealtimePayload& payload, TimePoint now);
   /// A silent connection applies the changes of the device's links only when it next runs.
   void apply_local_changes(TimePoint now);
   void reply_to_payload(const RealtimePayload& payload, PathId reverse_path, TimePoint now);

@@ -142,16 +142,11 @@ Priority Liveness::select_priority(const Demand& demand, TimePoint now) const {
   return is_pressing ? Priority::kRecovery : demand.check.value_or(Priority::kUpkeep);
 }
 
-void Liveness::mark_challenge(PathId path, Priority priority, TimePoint now) {
-  for (const DueField field : {DueField::kChallenge, DueField::kCallList, DueField::kCandidates})
-    builder_.mark_field(field, path, priority, now);
-}
-
 void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const Priority priority = select_priority(demand, now);
   attempt_time_ = now;
   // An earlier attempt that still waits for the egress takes the new priority.
-  if (!demand.reply_path && builder_.raise_challenge_priority(priority)) {
+  if (!demand.reply_path && builder_.raise_priority(DueField::kLivenessCheck, priority)) {
     if (attempt_count_ <= 1) check_time_ = now;
     return;
   }
@@ -163,7 +158,7 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
       rtt_ = 2 * snapshot->base_delay;
   }
   const std::uint32_t index = attempt_count_++;
-  if (path) return mark_challenge(*path, priority, now);
+  if (path) return builder_.mark_field(DueField::kLivenessCheck, *path, priority, now);
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);
   // PathSet retries the direct paths over the Internet by itself, though more rarely.
   const auto is_direct = [priority](const PathSnapshot& each) {
@@ -171,7 +166,7 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   };
   for (const std::optional<PathId> each :
        {select_in_turn(paths, index, is_relayed), select_in_turn(paths, index, is_direct)}) {
-    if (each) mark_challenge(*each, priority, now);
+    if (each) builder_.mark_field(DueField::kLivenessCheck, *each, priority, now);
   }
 }
 

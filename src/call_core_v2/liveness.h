@@ -38,6 +38,7 @@ class Liveness {
   void advance(const Demand& demand, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return timeout_; }
 
+  [[nodiscard]] bool has_check() const { return check_time_ != kNever; }
   /// Returns whether an attempt has gone unanswered, which the next challenges tell the peer.
   [[nodiscard]] bool is_in_doubt() const { return attempt_count_ > 1; }
   [[nodiscard]] bool has_sessions() const { return has_sessions_; }
@@ -48,7 +49,6 @@ class Liveness {
   [[nodiscard]] TimePoint get_hold_time() const;
 
  private:
-  [[nodiscard]] bool has_check() const { return check_time_ != kNever; }
   void apply_answer();
   void apply_sessions(bool has_sessions, TimePoint now);
   void update_recovery(const Demand& demand, TimePoint now);
@@ -58,7 +58,6 @@ class Liveness {
   [[nodiscard]] Duration get_retry_interval(const Demand& demand) const;
   [[nodiscard]] Priority select_priority(const Demand& demand, TimePoint now) const;
   void send_attempt(const Demand& demand, TimePoint now);
-  void mark_challenge(PathId path, Priority priority, TimePoint now);
 
   const InputClock& input_clock_;
   PathSet& paths_;

@@ -63,13 +63,13 @@ bool StateExchange::has_due_candidates() const {
 }
 
 void StateExchange::attach_call_list(RealtimePayload& payload) const {
-  const std::size_t limit = payload.frames.empty() ? kMaxRealtimePayloadSize : kMinMtuPayloadSize;
-  if (has_due_calls() && estimate_encoded_size(payload) + call_list_.size() <= limit)
+  if (!payload.call_list.empty() || !payload.candidate_set.empty()) return;
+  if (has_due_calls() && estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize)
     payload.call_list = call_list_;
 }
 
 void StateExchange::attach_candidates(RealtimePayload& payload) {
-  if (!has_due_candidates()) return;
+  if (!has_due_candidates() || !payload.candidate_set.empty()) return;
   const ByteView candidates = context_.links.get_encoded_candidate_set();
   const auto fits = [&](std::size_t limit) {
     return estimate_encoded_size(payload) + candidates.size() <= limit;
