@@ -74,12 +74,12 @@ TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
     case Priority::kRecovery:
       return recovery_budget_.get_available_time(0, now);
     case Priority::kUpkeep:
-      return std::max(upkeep_budget_.get_available_time(0, now),
-                      monitor_.get_move_time() + kUpkeepPause);
+      return std::max({upkeep_budget_.get_available_time(0, now),
+                       monitor_.get_move_time() + kUpkeepPause, pause_end_time_});
     case Priority::kExploration:
       if (monitor_.is_uplink_congested(now)) return now + kCongestionCheckInterval;
-      return std::max(upkeep_budget_.get_available_time(upkeep_budget_.get_capacity() / 2, now),
-                      monitor_.get_move_time() + kExplorationPause);
+      return std::max({upkeep_budget_.get_available_time(upkeep_budget_.get_capacity() / 2, now),
+                       monitor_.get_move_time() + kExplorationPause, pause_end_time_});
     default:
       return now;
   }

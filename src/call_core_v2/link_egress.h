@@ -44,7 +44,7 @@ class PacketSource {
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
 /// Voice, copies and files are limited at their sources. Recovery has a budget of its own. Upkeep
-/// and exploration share a smaller one, and pause after a move.
+/// and exploration share a smaller one, and pause after a move and while input waits for the CPU.
 class LinkEgress {
  public:
   /// `sink` and `monitor` must outlive the egress.
@@ -57,6 +57,7 @@ class LinkEgress {
   void send_datagram(const Transmit& transmit, Priority priority, TimePoint now);
   /// Charges `size` bytes if the budget of `priority` allows a packet now.
   [[nodiscard]] bool try_consume(Priority priority, std::size_t size, TimePoint now);
+  void pause_upkeep(TimePoint end_time) { pause_end_time_ = end_time; }
   /// Scales the budgets.
   void set_connection_count(std::size_t connection_count, TimePoint now);
 
@@ -80,6 +81,7 @@ class LinkEgress {
   absl::flat_hash_map<std::pair<PacketSource*, Priority>, Queue::iterator> entries_;
   TokenBucket recovery_budget_;
   TokenBucket upkeep_budget_;
+  TimePoint pause_end_time_ = kDistantPast;
   TimePoint next_timeout_ = kNever;
 };
 

@@ -225,7 +225,11 @@ Duration LinkTable::get_answer_delay(LinkId link) const {
 
 void LinkTable::flush_packets(TimePoint now) {
   groups_.flush_packets(now);
-  for (const LinkSnapshot& snapshot : snapshots_) get_egress(snapshot.id).flush_packets(now);
+  for (const LinkSnapshot& snapshot : snapshots_) {
+    LinkEgress& egress = get_egress(snapshot.id);
+    egress.pause_upkeep(context_.input_clock.get_backlog_end_time());
+    egress.flush_packets(now);
+  }
 }
 
 TimePoint LinkTable::get_next_timeout() const {

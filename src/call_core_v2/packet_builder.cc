@@ -20,6 +20,11 @@ TrafficClass classify_control(const RealtimePayload& payload) {
   return is_check && !payload.feedback ? TrafficClass::kCheck : TrafficClass::kFeedback;
 }
 
+bool is_empty(const RealtimePayload& payload) {
+  return !payload.challenge && payload.responses.empty() && !payload.feedback &&
+         !payload.acknowledgement && payload.call_list.empty() && payload.candidate_set.empty();
+}
+
 /// Returns a writer of the plaintext in `buffer`, which leaves room for the header and the tag.
 ByteWriter make_plaintext_writer(PacketSpace space, DatagramBuffer& buffer) {
   const std::size_t header_size = get_packet_header_size(space);
@@ -112,11 +117,10 @@ void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, T
   packet->field_mask |= get_bit(DueField::kCallList) | get_bit(DueField::kCandidates);
 }
 
-bool PacketBuilder::raise_challenge_priority(Priority priority) {
-  constexpr std::uint8_t kMask = get_bit(DueField::kChallenge) | get_bit(DueField::kCandidates);
+bool PacketBuilder::raise_priority(DueField field, Priority priority) {
   bool is_waiting = false;
   for (DuePacket& packet : due_packets_) {
-    if ((packet.field_mask & kMask) != kMask) continue;
+    if ((packet.field_mask & get_bit(field)) == 0) continue;
     raise_priority(packet, priority);
     is_waiting = true;
   }
@@ -146,8 +150,6 @@ std::optional<Transmit> PacketBuilder::build_packet(const DuePacket& packet, Dat
                                                     TimePoint now) {
   const std::optional<PathSnapshot> path = paths_.find_snapshot(packet.path, now);
   if (!path) return std::nullopt;
-  // A challenge or a probe starts a timeout.
-  if ((packet.field_mask & get_bit(DueField::kChallenge)) != 0) owner_.request_advance();
   if (packet.is_probe && path->kind == PathKind::kRelayed) {
     return build_media_packet(
         *path, {.traffic_class = TrafficClass::kCheck, .fields = {.requests_report = true}}, buffer,
@@ -162,18 +164,24 @@ std::optional<Transmit> PacketBuilder::build_packet(const DuePacket& packet, Dat
     if ((packet.field_mask & get_bit(DueField{index})) != 0)
       provider_.fill_field(DueField{index}, *path, payload, now);
   }
+  if (is_empty(payload)) return std::nullopt;
+  // A challenge starts a timeout.
+  if (payload.challenge) owner_.request_advance();
   const bool is_addressed = packet.is_addressed || (payload.challenge && payload.is_urgent);
   return build_control_packet(payload, *path, is_addressed, buffer, now);
 }
 
-void PacketBuilder::send_close(PathId path, TimePoint now) {
-  const std::optional<PathSnapshot> snapshot = paths_.find_snapshot(path, now);
-  if (!snapshot) return;
-  RealtimePayload payload{.closes_connection = true};
+void PacketBuilder::send_control_packet(RealtimePayload payload, const PathSnapshot& path,
+                                        TimePoint now) {
   DatagramBuffer buffer;
   if (const auto transmit =
-          build_control_packet(payload, *snapshot, /*is_addressed=*/false, buffer, now))
-    links_.get_egress(snapshot->link).send_datagram(*transmit, Priority::kRecovery, now);
+          build_control_packet(payload, path, /*is_addressed=*/false, buffer, now))
+    links_.get_egress(path.link).send_datagram(*transmit, Priority::kRecovery, now);
+}
+
+void PacketBuilder::send_close(PathId path, TimePoint now) {
+  if (const std::optional<PathSnapshot> snapshot = paths_.find_snapshot(path, now))
+    send_control_packet({.closes_connection = true}, *snapshot, now);
 }
 
 ByteView PacketBuilder::seal_payload(const RealtimePayload& payload, DatagramBuffer& buffer,
@@ -310,6 +318,16 @@ std::optional<std::uint64_t> PacketBuilder::send_transfer_packet(PathId path, Pa
   return number;
 }
 
+void PacketBuilder::announce_call(RealtimePayload& payload, const PathSnapshot& path,
+                                  TimePoint now) {
+  RealtimePayload announcement;
+  provider_.fill_field(DueField::kCallList, path, announcement, now);
+  if (announcement.call_list.empty()) return;
+  if (estimate_encoded_size(payload) + announcement.call_list.size() > kMinMtuPayloadSize)
+    return send_control_packet(announcement, path, now);
+  payload.call_list = announcement.call_list;
+}
+
 ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& call,
                                     const PathSnapshot& path, bool requests_feedback,
                                     DatagramBuffer& buffer, TimePoint now) {
@@ -324,7 +342,7 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& 
     payload.has_full_sequences |= call.rate.needs_full_sequence(frame.sequence);
   }
   if (payload.frames.empty()) return {};
-  if (!call.is_accepted) provider_.fill_field(DueField::kCallList, path, payload, now);
+  if (!call.is_accepted) announce_call(payload, path, now);
   provider_.stamp_payload(path.link, payload, now);
   if (takes_fan_out(call, path)) {
     if (!fan_out_) fan_out_ = std::make_unique<FanOutRoute>();
@@ -356,7 +374,6 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
       .priority = is_emergency ? Priority::kEmergency
                   : is_primary ? Priority::kVoice
                                : Priority::kCopy,
-      .realtime_number = protector_.get_next_packet_number(PacketSpace::kRealtime),
       .options = {.is_copy = has_direct_primary,
                   .is_emergency = is_emergency,
                   .allows_long_timeout = call->entry.options.deadline > kDefaultFrameDeadline},
@@ -364,12 +381,13 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
   DatagramBuffer buffer;
   if (path.kind != PathKind::kRelayed) {
     media.packet = seal_frames(packet, *call, path, media.fields.requests_report, buffer, now);
+    media.realtime_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
   } else {
     if (packet.relayed_bytes.empty()) {
-      packet.relayed_number = *media.realtime_number;
       const ByteView bytes =
           seal_frames(packet, *call, path, /*requests_feedback=*/false, buffer, now);
       packet.relayed_bytes.assign(bytes.begin(), bytes.end());
+      packet.relayed_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
     }
     media.packet = packet.relayed_bytes;
     media.realtime_number = packet.relayed_number;

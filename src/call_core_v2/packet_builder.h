@@ -15,7 +15,8 @@ enum class DueField : std::uint8_t {
   kFeedback,
   kAcknowledgement,
   kChallenge,
-  kChallengeRequest,
+  kPathCheck,      ///< What `PathSet::get_due_checks` lists for the path, if it still does.
+  kLivenessCheck,  ///< A challenge and the unacknowledged state, unless the peer has answered.
   kCallList,
   kCandidates,  ///< The last value.
 };
@@ -61,8 +62,8 @@ class PacketBuilder final : public PacketSource {
   void mark_probe(PathId path, TimePoint now, Priority priority = Priority::kRecovery);
   /// Responds to the challenge of `payload`, which has just arrived.
   void mark_response(const RealtimePayload& payload, PathId path, TimePoint now);
-  /// Gives the waiting challenges that carry state at least `priority`. Returns whether any waits.
-  bool raise_challenge_priority(Priority priority);
+  /// Gives the waiting packets with `field` at least `priority`. Returns whether any waits.
+  bool raise_priority(DueField field, Priority priority);
   std::optional<Transmit> poll_transmit(LinkId link, Priority priority, DatagramBuffer& buffer,
                                         TimePoint now) override;
   void send_close(PathId path, TimePoint now);
@@ -139,6 +140,7 @@ class PacketBuilder final : public PacketSource {
                                                              const PathSnapshot& path,
                                                              bool is_addressed,
                                                              DatagramBuffer& buffer, TimePoint now);
+  void send_control_packet(RealtimePayload payload, const PathSnapshot& path, TimePoint now);
   /// Sets the serial of `request`.
   [[nodiscard]] std::optional<Transmit> build_forward_request(const PathSnapshot& path,
                                                               ForwardRequest request,
@@ -150,6 +152,8 @@ class PacketBuilder final : public PacketSource {
   [[nodiscard]] std::optional<Route> find_route(const PathSnapshot& path) const;
   [[nodiscard]] ByteView seal_payload(const RealtimePayload& payload, DatagramBuffer& buffer,
                                       TimePoint now);
+  /// Adds the call list to the frames of `payload`, or sends it before them if it does not fit.
+  void announce_call(RealtimePayload& payload, const PathSnapshot& path, TimePoint now);
   [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, const CallState& call,
                                      const PathSnapshot& path, bool requests_feedback,
                                      DatagramBuffer& buffer, TimePoint now);

@@ -64,7 +64,8 @@ bool StateExchange::has_due_candidates() const {
 
 void StateExchange::attach_call_list(RealtimePayload& payload) const {
   if (!payload.call_list.empty() || !payload.candidate_set.empty()) return;
-  if (has_due_calls() && estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize)
+  if (has_due_calls() &&
+      estimate_encoded_size(payload) + call_list_.size() <= kMaxRealtimePayloadSize)
     payload.call_list = call_list_;
 }
 
