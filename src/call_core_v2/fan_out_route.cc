@@ -1,7 +1,6 @@
 #include "call_core_v2/fan_out_route.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace roamlink::v2 {
 namespace {
@@ -11,6 +10,8 @@ constexpr Duration kConfirmationLifetime = 1200ms;
 // A second request precedes the deadline, so that one lost packet avoids no hop.
 constexpr Duration kRequestInterval = 55ms;
 constexpr Duration kFeedbackMargin = 80ms;
+// Of packets with three frames.
+constexpr Duration kMaxPacketInterval = 65ms;
 constexpr Duration kAvoidanceDuration = 10s;
 
 Duration get_feedback_delay(const PathSnapshot& path) {
@@ -19,19 +20,20 @@ Duration get_feedback_delay(const PathSnapshot& path) {
 
 }  // namespace
 
-bool FanOutRoute::avoids_relay(ServerId copying_relay, TimePoint now) const {
-  return avoided_relay_ == copying_relay && now - avoidance_time_ < kAvoidanceDuration;
+bool FanOutRoute::avoids_hop(ServerId copying_relay, ServerId listener_relay, TimePoint now) const {
+  return now - avoidance_time_ < kAvoidanceDuration &&
+         avoided_hop_ == Hop{copying_relay, listener_relay};
 }
 
 void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now) {
-  feedback_delay_ = get_feedback_delay(path);
-  const std::optional<ServerId> hop =
-      first_relay == std::get<ServerId>(path.far_end) ? std::nullopt : std::optional(first_relay);
-  if (std::exchange(first_relay_, hop) != hop) {
-    change_time_ = now;
-    confirmation_time_ = kDistantPast;
-    feedback_deadline_ = kNever;
-  }
+  send_time_ = now;
+  const Hop hop{first_relay, std::get<ServerId>(path.far_end)};
+  if (path_ == path.id && hop_ == hop) return;
+  path_ = path.id;
+  hop_ = hop;
+  settling_time_ = now + get_feedback_delay(path);
+  confirmation_time_ = kDistantPast;
+  feedback_deadline_ = kNever;
 }
 
 bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
@@ -44,22 +46,27 @@ bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
 
 void FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   const Feedback& feedback = payload.feedback.value();
-  // Frames are overdue or late. Soon after a change, that concerns the earlier hop.
-  if (payload.is_urgent || feedback.packing_slack == Duration{}) {
-    if (now - change_time_ > feedback_delay_) feedback_deadline_ = now;
+  if (payload.is_urgent) {
+    // The end of a talkspurt that is not marked looks the same to the listener.
+    if (now >= settling_time_ && now - send_time_ < kMaxPacketInterval) feedback_deadline_ = now;
   } else if (!feedback.arrivals.empty()) {
     confirmation_time_ = now;
     feedback_deadline_ = kNever;
+    if (now >= settling_time_ && feedback.packing_slack == Duration{}) avoid_hop(now);
   }
 }
 
-FanOutRoute::Doubt FanOutRoute::poll_doubt(TimePoint now) {
-  if (now < feedback_deadline_) return Doubt::kNone;
+std::optional<PathId> FanOutRoute::poll_failure(TimePoint now) {
+  if (now < feedback_deadline_) return std::nullopt;
   feedback_deadline_ = kNever;
-  if (!first_relay_) return Doubt::kPath;
-  avoided_relay_ = first_relay_;
+  avoid_hop(now);
+  return path_;
+}
+
+void FanOutRoute::avoid_hop(TimePoint now) {
+  if (!hop_ || hop_->first_relay == hop_->listener_relay) return;
+  avoided_hop_ = *hop_;
   avoidance_time_ = now;
-  return Doubt::kHop;
 }
 
 }  // namespace roamlink::v2

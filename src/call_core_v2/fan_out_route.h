@@ -7,37 +7,43 @@
 
 namespace roamlink::v2 {
 
-/// Decides whether the group packets for one listener take the hop from the copying relay to the
-/// listener's relay. No report covers that hop, so the listener's feedback must confirm it.
+/// Watches the way of one listener's shared packets, from the copying relay through the listener's
+/// relay. No report covers it, so the listener's feedback must confirm it.
 class FanOutRoute {
  public:
-  enum class Doubt : std::uint8_t {
-    kNone,
-    kHop,   ///< The hop, which is avoided from now on, or the listener's relay.
-    kPath,  ///< The packets took no hop, so the listener's relay or its bindings there.
-  };
-
-  /// Returns whether the hop from `copying_relay` has recently failed.
-  [[nodiscard]] bool avoids_relay(ServerId copying_relay, TimePoint now) const;
+  /// Returns whether the hop from `copying_relay` to `listener_relay` has recently failed.
+  [[nodiscard]] bool avoids_hop(ServerId copying_relay, ServerId listener_relay,
+                                TimePoint now) const;
   /// Records a packet for the primary `path` whose request goes to `first_relay`.
   void record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now);
   /// Returns whether the next packet must request feedback, and records that it does.
   [[nodiscard]] bool request_feedback(const PathSnapshot& path, TimePoint now);
   /// Precondition: `payload` has feedback.
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
-
-  /// Returns and clears what must be checked because the listener misses frames.
-  [[nodiscard]] Doubt poll_doubt(TimePoint now);
+  /// Returns the path of the last packet, once, if the listener misses frames. Its hop is avoided
+  /// from then on.
+  [[nodiscard]] std::optional<PathId> poll_failure(TimePoint now);
 
  private:
-  std::optional<ServerId> first_relay_;  ///< Of the last primary packet, if it took a hop.
-  std::optional<ServerId> avoided_relay_;
+  struct Hop {
+    ServerId first_relay{};
+    ServerId listener_relay{};
+
+    friend bool operator==(const Hop&, const Hop&) = default;
+  };
+
+  void avoid_hop(TimePoint now);
+
+  PathId path_{};
+  std::optional<Hop> hop_;  ///< Absent before the first packet.
+  Hop avoided_hop_;
   TimePoint avoidance_time_ = kDistantPast;
-  TimePoint change_time_ = kDistantPast;  ///< Of `first_relay_`.
+  /// From this time on, feedback concerns the packets on `path_` and `hop_`.
+  TimePoint settling_time_ = kNever;
+  TimePoint send_time_ = kDistantPast;
   TimePoint confirmation_time_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;
   TimePoint feedback_deadline_ = kNever;
-  Duration feedback_delay_{};
 };
 
 }  // namespace roamlink::v2

@@ -67,10 +67,13 @@ ByteView GroupSender::seal_packet(const MemberCall& member, const RealtimePayloa
   return writer.get_written();
 }
 
+RelayProber& GroupSender::get_prober(LinkId link) {
+  return probers_.try_emplace(link, context_, links_, link).first->second;
+}
+
 std::optional<ServerId> GroupSender::select_relay(LinkId link, ServerId listener_relay,
                                                   TimePoint now) {
-  RelayProber& prober = probers_.try_emplace(link, context_, links_, link).first->second;
-  const std::optional<ServerId> copying_relay = prober.select_copying_relay(now);
+  const std::optional<ServerId> copying_relay = get_prober(link).select_copying_relay(now);
   if (!copying_relay) return std::nullopt;
   const LinkMonitor& monitor = links_.get_monitor(link);
   const Duration detour =
@@ -123,7 +126,17 @@ void GroupSender::remove_link(LinkId link) {
 }
 
 void GroupSender::check_relays(LinkId link, RelayProber& prober, TimePoint now) {
-  prober.advance(now);
+  if (prober.advance(now)) {
+    // A link is suspect only if another one receives.
+    for (const LinkSnapshot& other : links_.get_snapshots()) {
+      if (other.id == link || other.role > LinkRole::kStandby) continue;
+      RelayProber& other_prober = get_prober(other.id);
+      if (const std::optional<ServerId> home = other_prober.select_copying_relay(now)) {
+        other_prober.request_probe(*home);
+        other_prober.send_probes(/*is_primary=*/false, now);
+      }
+    }
+  }
   std::size_t listener_count = 0;
   std::size_t avoiding_count = 0;
   bool is_primary = false;

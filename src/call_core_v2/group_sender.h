@@ -66,6 +66,7 @@ class GroupSender {
 
   /// Returns the same bytes for the same frames, until the next flush.
   [[nodiscard]] ByteView seal_frames(const MemberCall& member, const RealtimePayload& payload);
+  [[nodiscard]] RelayProber& get_prober(LinkId link);
   void send_request(const Request& request);
   /// Sends the probes of `link`, and replaces a copying relay that most listeners avoid.
   void check_relays(LinkId link, RelayProber& prober, TimePoint now);

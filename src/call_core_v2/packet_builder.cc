@@ -415,10 +415,8 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   const std::optional<bool> needs_recent_proof =
       paths_.record_shared_packet(path.id, media.realtime_number.value(), now);
   if (!needs_recent_proof) return false;
-  const auto doubt = is_primary ? fan_out_->poll_doubt(now) : FanOutRoute::Doubt::kNone;
-  if (doubt != FanOutRoute::Doubt::kNone) group.request_probe(path.link, relay);
-  if (doubt == FanOutRoute::Doubt::kPath && !path.is_congested) mark_probe(path.id, now);
-  const bool is_avoided = fan_out_->avoids_relay(*copying_relay, now);
+  check_fan_out(now);
+  const bool is_avoided = fan_out_->avoids_hop(*copying_relay, relay, now);
   const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
   // A request per relay would lengthen a queue.
   const ServerId first_relay =
@@ -431,7 +429,18 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
 }
 
 void PacketBuilder::handle_feedback(const RealtimePayload& payload, TimePoint now) {
-  if (fan_out_) fan_out_->handle_feedback(payload, now);
+  if (!fan_out_) return;
+  fan_out_->handle_feedback(payload, now);
+  check_fan_out(now);
+}
+
+void PacketBuilder::check_fan_out(TimePoint now) {
+  const std::optional<PathId> id = fan_out_->poll_failure(now);
+  const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
+  if (!path) return;
+  links_.get_group_sender().request_probe(path->link, std::get<ServerId>(path->far_end));
+  // A queue explains a loss, and the copies and probes of a suspect path would lengthen it.
+  if (!path->is_congested) paths_.record_timeout(path->id, now);
 }
 
 bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,

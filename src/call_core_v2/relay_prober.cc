@@ -34,8 +34,7 @@ bool RelayProber::is_home(ServerId relay) const {
 }
 
 std::optional<ServerId> RelayProber::select_copying_relay(TimePoint now) {
-  if (!copying_relay_ || !is_home(*copying_relay_) ||
-      get_state(*copying_relay_, now) >= PathState::kSuspect) {
+  if (!copying_relay_ || !is_home(*copying_relay_) || relays_[*copying_relay_].timeout_count > 0) {
     const auto& bindings = links_.find_link(link_)->candidates.bindings;
     if (bindings.empty()) return copying_relay_ = std::nullopt;
     const auto get_rank = [&](const RelayBinding& binding) {
@@ -58,8 +57,11 @@ PathState RelayProber::get_state(ServerId relay, TimePoint now) const {
   const auto entry = relays_.find(relay);
   if (entry == relays_.end()) return PathState::kUnvalidated;
   const Relay& state = entry->second;
-  if (state.timeout_count > 0 && now - state.probe_time < kRelayMemory)
-    return state.timeout_count < kMaxTimeoutCount ? PathState::kSuspect : PathState::kFailed;
+  if (now - state.probe_time >= kRelayMemory) return PathState::kUnvalidated;
+  if (state.timeout_count >= kMaxTimeoutCount) return PathState::kFailed;
+  // A queue delays all probes, and copies for the listeners would lengthen it.
+  if (state.timeout_count > 0 && answered_send_time_ > state.overdue_send_time)
+    return PathState::kSuspect;
   return now - state.answer_time < RelayFlow::kLifetime ? PathState::kUsable
                                                         : PathState::kUnvalidated;
 }
@@ -121,6 +123,7 @@ void RelayProber::handle_flow_report(const FlowReport& report, TimePoint now) {
     const std::optional<RelayFlow::Answer> answer = relay.flow->handle_report(report, now);
     if (!answer) return;
     relay.answer_time = answer_time_ = now;
+    answered_send_time_ = std::max(answered_send_time_, answer->send_time);
     relay.timeout_count = 0;
     relay.awaited_time = relay.flow->get_unanswered_time();
     links_.get_monitor(link_).handle_flow_report(id, report, /*has_voice=*/true, answer->sent_count,
@@ -130,24 +133,29 @@ void RelayProber::handle_flow_report(const FlowReport& report, TimePoint now) {
 
 TimePoint RelayProber::get_overdue_time(ServerId id, const Relay& relay) const {
   if (relay.awaited_time == kNever) return kNever;
+  const LinkSnapshot* link = links_.find_snapshot(link_);
+  const bool may_be_queued = link != nullptr && link->uplink.is_congested;
+  const TimePoint time = relay.awaited_time + links_.get_report_timeout(link_, id);
+  if (answered_send_time_ > relay.awaited_time) return time;
   // An answer to an earlier probe shows that the link is slow, and not that a relay has failed.
-  return std::max(relay.awaited_time + links_.get_report_timeout(link_, id),
-                  relay.answer_time + kPrimaryRequestInterval / 2);
+  return std::max(
+      time, answer_time_ + (may_be_queued ? 2 * kMaxRequestInterval : kPrimaryRequestInterval / 2));
 }
 
-void RelayProber::advance(TimePoint now) {
-  bool has_new_suspect = false;
+bool RelayProber::advance(TimePoint now) {
+  bool is_silent = false;
   for (auto& [id, relay] : relays_) {
     if (context_.input_clock.get_time(now) < get_overdue_time(id, relay)) continue;
     const TimePoint send_time = std::exchange(relay.awaited_time, kNever);
     if (relay.timeout_count >= kMaxTimeoutCount || ++relay.timeout_count > 1) continue;
-    has_new_suspect |= answer_time_ < send_time + links_.get_monitor(link_).get_base_rtt(id);
+    relay.overdue_send_time = send_time;
+    is_silent |= answered_send_time_ < send_time;
     links_.get_monitor(link_).record_timeout(send_time);
     send_probe(id, relay, now);
   }
   // The link or the whole pool may have failed. The homes show that at once.
   for (auto& [id, relay] : relays_) {
-    if (has_new_suspect && is_home(id) && relay.awaited_time == kNever && relay.timeout_count == 0)
+    if (is_silent && is_home(id) && relay.awaited_time == kNever && relay.timeout_count == 0)
       send_probe(id, relay, now);
   }
   std::erase_if(relays_, [&](const auto& entry) {
@@ -158,6 +166,7 @@ void RelayProber::advance(TimePoint now) {
     if (entry.first == copying_relay_) copying_relay_.reset();
     return true;
   });
+  return is_silent;
 }
 
 TimePoint RelayProber::get_next_timeout() const {

@@ -18,8 +18,8 @@ class LinkTable;
 /// | A relay is    | When                                         |
 /// |---------------|----------------------------------------------|
 /// | `kUsable`     | It has answered within `RelayFlow::kLifetime` |
-/// | `kSuspect`    | One probe is overdue                         |
-/// | `kFailed`     | The next one is overdue too                  |
+/// | `kSuspect`    | One probe is overdue, and a later one was answered                         |
+/// | `kFailed`     | Two are overdue                  |
 /// | `kUnvalidated`| Otherwise                                    |
 class RelayProber final : public FlowObserver {
  public:
@@ -47,7 +47,8 @@ class RelayProber final : public FlowObserver {
   void handle_flow_report(const FlowReport& report, TimePoint now) override;
 
   /// Applies the timeouts of probes, and repeats a first one that is overdue.
-  void advance(TimePoint now);
+  /// Returns true if no later one has been answered then, so that the link may have failed.
+  bool advance(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
@@ -58,6 +59,7 @@ class RelayProber final : public FlowObserver {
     TimePoint answer_time = kDistantPast;
     TimePoint rejection_time = kDistantPast;
     TimePoint awaited_time = kNever;  ///< Of the oldest probe that is neither answered nor overdue.
+    TimePoint overdue_send_time;      ///< Of the first overdue probe, if `timeout_count` > 0.
     std::uint8_t timeout_count = 0;
     bool is_requested = false;
   };
@@ -71,7 +73,8 @@ class RelayProber final : public FlowObserver {
   LinkId link_;
   std::map<ServerId, Relay> relays_;
   std::optional<ServerId> copying_relay_;
-  TimePoint probe_time_ = kDistantPast;   ///< Of the last one that was not requested.
+  TimePoint probe_time_ = kDistantPast;  ///< Of the last one that was not requested.
+  TimePoint answered_send_time_ = kDistantPast;
   TimePoint answer_time_ = kDistantPast;  ///< Of any relay.
 };
 
