@@ -58,8 +58,7 @@ bool needs_proof(const Binding& binding, const Downlink::Packet& packet, TimePoi
   return !is_deliverable(binding, packet, now) || binding.hop->has_report_timed_out(now);
 }
 
-/// The end of a packet is its tag, which nobody can predict.
-std::uint64_t get_fingerprint(ByteView packet) {
+std::uint64_t read_last_bytes(ByteView packet) {
   const std::size_t size = std::min(packet.size(), sizeof(std::uint64_t));
   return ByteReader(packet.last(size)).read<std::uint64_t>(size);
 }
@@ -160,15 +159,11 @@ bool Downlink::forward_packet(const Packet& packet, const Context& context) {
 
 bool Downlink::forward_voice(Packet packet, const Context& context) {
   const TimePoint now = context.now;
-  while (!recent_packets_.empty() && now - recent_packets_.front().send_time > kDuplicateWindow)
-    recent_packets_.pop_front();
-  const std::uint64_t fingerprint = get_fingerprint(packet.bytes);
-  for (RecentPacket& recent : recent_packets_ | std::views::reverse) {
-    if (recent.fingerprint != fingerprint || recent.packet.sender_serial != packet.sender_serial)
-      continue;
+  remove_old_packets(now);
+  const PacketKey key{packet.sender_serial, read_last_bytes(packet.bytes)};
+  if (const auto entry = sent_links_.find(key); entry != sent_links_.end()) {
     ++context.stats.duplicate_count;
-    packet.delivery.interval = recent.packet.delivery.interval;
-    send_packet(packet, recent.sent_links, context);
+    send_packet(packet, entry->second, context);
     return true;
   }
 
@@ -178,20 +173,30 @@ bool Downlink::forward_voice(Packet packet, const Context& context) {
   LinkMask sent_links = 0;
   if (!send_packet(packet, sent_links, context)) return false;
   announced_time_ = std::max(announced_time_, now + *packet.delivery.interval);
-  if (recent_packets_.size() == kMaxRecentPacketCount) recent_packets_.pop_front();
-  recent_packets_.emplace_back(fingerprint, sent_links, now, packet,
+  sent_links_.emplace(key, sent_links);
+  stored_packets_.emplace_back(recent_packets_.emplace_back(key, now), packet,
                                Bytes(packet.bytes.begin(), packet.bytes.end()));
   return true;
+}
+
+void Downlink::remove_old_packets(TimePoint now) {
+  while (!recent_packets_.empty() && (recent_packets_.size() >= kMaxRecentPacketCount ||
+                                      now - recent_packets_.front().send_time > kDuplicateWindow)) {
+    sent_links_.erase(recent_packets_.front().key);
+    recent_packets_.pop_front();
+  }
+  while (stored_packets_.size() > std::min(recent_packets_.size(), kMaxStoredPacketCount - 1))
+    stored_packets_.pop_front();
 }
 
 // The longest recent spacing, because one that is too short causes false overdue reports.
 Duration Downlink::estimate_interval(std::uint32_t sender_serial, TimePoint now) const {
   Duration spacing{};
   TimePoint next_time = now;
-  for (const RecentPacket& recent : recent_packets_ | std::views::reverse) {
-    if (recent.packet.sender_serial != sender_serial) continue;
-    spacing = std::max({spacing, next_time - recent.send_time, kFrameInterval});
-    next_time = recent.send_time;
+  for (const StoredPacket& stored : stored_packets_ | std::views::reverse) {
+    if (stored.packet.sender_serial != sender_serial) continue;
+    spacing = std::max({spacing, next_time - stored.identity.send_time, kFrameInterval});
+    next_time = stored.identity.send_time;
   }
   const Duration rounded = (spacing + kFrameInterval / 2) / kFrameInterval * kFrameInterval;
   return std::min(rounded, kMaxEstimatedInterval);
@@ -225,16 +230,17 @@ void Downlink::handle_report(const LinkReport& report, const Binding& binding,
 }
 
 void Downlink::retransmit_voice(const Binding& failed_binding, const Context& context) {
-  for (RecentPacket& recent : recent_packets_) {
-    const LinkMask sent_links = recent.sent_links;
+  for (StoredPacket& stored : stored_packets_) {
+    LinkMask& sent_links = sent_links_.at(stored.identity.key);
+    const LinkMask previous_links = sent_links;
     if ((sent_links & get_link_bit(failed_binding.link)) == 0 ||
-        recent.send_time <= failed_binding.hop->get_answer_time() ||
-        context.now - recent.packet.arrival_time > SendQueue::kMaxMediaAge) {
+        stored.identity.send_time <= failed_binding.hop->get_answer_time() ||
+        context.now - stored.packet.arrival_time > SendQueue::kMaxMediaAge) {
       continue;
     }
-    recent.packet.bytes = recent.bytes;
-    send_packet(recent.packet, recent.sent_links, context);
-    if (recent.sent_links != sent_links) ++context.stats.retransmitted_count;
+    stored.packet.bytes = stored.bytes;
+    send_packet(stored.packet, sent_links, context);
+    if (sent_links != previous_links) ++context.stats.retransmitted_count;
   }
 }
 

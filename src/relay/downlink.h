@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -27,7 +28,10 @@ class Downlink {
  public:
   /// The relay discards a Downlink that has had no input for this long.
   static constexpr Duration kLifetime = 2s;
-  static constexpr std::size_t kMaxRecentPacketCount = 64;
+  /// For the detection of duplicates. A dispatcher with 10,000 calls gets this many in 80 ms.
+  static constexpr std::size_t kMaxRecentPacketCount = 4096;
+  /// For retransmission.
+  static constexpr std::size_t kMaxStoredPacketCount = 64;
 
   struct Packet {
     ByteView bytes;  ///< Empty in a probe.
@@ -86,11 +90,16 @@ class Downlink {
     Binding* idle_standby = nullptr;
   };
 
-  /// A voice packet that was forwarded.
+  /// The sender's serial and the end of the packet, which is its tag and cannot be predicted.
+  using PacketKey = std::pair<std::uint32_t, std::uint64_t>;
+
   struct RecentPacket {
-    std::uint64_t fingerprint = 0;
-    LinkMask sent_links = 0;
+    PacketKey key;
     TimePoint send_time;
+  };
+
+  struct StoredPacket {
+    RecentPacket identity;
     Packet packet;  ///< Its view is not valid.
     Bytes bytes;
   };
@@ -104,6 +113,8 @@ class Downlink {
   /// Returns whether P1 allows any selected link.
   bool send_packet(const Packet& packet, LinkMask& sent_links, const Context& context) const;
   bool forward_voice(Packet packet, const Context& context);
+  /// Removes the packets that are too old, or that leave no room for another.
+  void remove_old_packets(TimePoint now);
   [[nodiscard]] Duration estimate_interval(std::uint32_t sender_serial, TimePoint now) const;
   void retransmit_voice(const Binding& failed_binding, const Context& context);
 
@@ -114,7 +125,10 @@ class Downlink {
   TimePoint announced_time_ = kDistantPast;
   /// When voice last began unannounced. The listener cannot know that such a packet is missing.
   TimePoint start_time_ = kDistantPast;
-  std::deque<RecentPacket> recent_packets_;  ///< Oldest first.
+  /// The links on which each of `recent_packets_` has been sent.
+  absl::flat_hash_map<PacketKey, LinkMask> sent_links_;
+  std::deque<RecentPacket> recent_packets_;  ///< Forwarded voice, oldest first.
+  std::deque<StoredPacket> stored_packets_;  ///< The newest of `recent_packets_`.
 };
 
 }  // namespace roamlink

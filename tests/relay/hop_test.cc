@@ -455,11 +455,16 @@ TEST_F(HopTest, KeepsNoDownlinkForAnUnknownListener) {
   EXPECT_EQ(relay_.get_stats().downlink_count, 0);
 }
 
-TEST_F(HopTest, RemembersABoundedNumberOfPackets) {
+TEST_F(HopTest, DetectsDuplicatesAtADispatchersRateWithBoundedMemory) {
   confirm_links();
   const Bytes oldest = send_voice().packets.at(0);
-  for (std::size_t count = 0; count < Downlink::kMaxRecentPacketCount; ++count)
-    send_packet(make_voice());
+  const auto send_packets = [&] {
+    for (std::size_t count = 0; count < Downlink::kMaxRecentPacketCount / 2; ++count)
+      send_packet(make_voice());
+  };
+  send_packets();
+  EXPECT_THAT(send_packet(oldest).links, IsEmpty());
+  send_packets();
   EXPECT_THAT(send_packet(oldest).links, SizeIs(1));
 }
 
