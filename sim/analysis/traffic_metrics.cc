@@ -135,6 +135,10 @@ void measure_phone_traffic(const AnalysisContext& context, const FrameTotals& to
   summary.set_ratio("air_byte_ratio", talk_bytes, totals.srtp_bytes);
   summary.set_ratio("air_byte_ratio_steady", steady_talk_bytes, totals.steady_srtp_bytes);
   summary.set_ratio("air_byte_ratio_with_silent_calls", all_bytes, totals.srtp_bytes);
+  double received_bytes = 0;
+  for (const ObserverRecord& observer : context.record.observers)
+    received_bytes += static_cast<double>(observer.received_byte_count);
+  summary.set_ratio("received_byte_ratio", received_bytes, totals.srtp_bytes);
   const auto end_count = static_cast<double>(2 * count_connections(context, steady_window));
   summary.set_ratio("check_bits_per_s", 8 * check_bytes,
                     end_count * to_seconds(steady_window.get_length()));

@@ -46,6 +46,11 @@ void NetworkPartition::schedule_timer(Index timer, RunTime time) {
 }
 
 void NetworkPartition::observe_delivery(Datagram& datagram, RunTime time) {
+  const MeasurementSettings& measurement = get_world().scenario.measurement;
+  if (datagram.origin.traffic_class != TrafficClass::kFile && time >= measurement.fault_time &&
+      time < measurement.fault_time + measurement.window) {
+    get_observer_record().received_byte_count += datagram.get_ip_size();
+  }
   lease_checker_.observe_hop(datagram, time);
   if (datagram.origin.is_for_gateway) {
     gateways_.record_arrival(datagram, time);

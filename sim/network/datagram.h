@@ -41,7 +41,13 @@ struct FirstHop {
 };
 
 /// What a phone's datagram is in the protocol of flows (wire/hop_messages.h).
-enum class HopRole : std::uint8_t { kNone, kFlowPacket, kProbe, kLinkReport };
+enum class HopRole : std::uint8_t {
+  kNone,
+  kFlowPacket,
+  kProbe,
+  kLinkReport,
+  kSharedPacket,  ///< In a fan-out request of a phone that uses flows.
+};
 
 /// One transmission of a packet by a relay that added a trailer. Such a relay selects the links,
 /// repeats packets and limits unanswered media.

@@ -28,6 +28,7 @@ class FlowTracker {
   };
 
   const World& world_;
+  bool uses_flows_ = false;
   absl::flat_hash_map<HopId, Hop> hops_;
   /// By server, shard byte and flow id.
   absl::flat_hash_map<std::tuple<Index, std::uint8_t, FlowId>, Hop> flows_;

@@ -143,6 +143,7 @@ struct ObserverRecord {
   ViolationLog violations;
   TrafficSeries sent_traffic;  ///< By phones.
   std::uint64_t sent_datagram_count = 0;
+  std::uint64_t received_byte_count = 0;  ///< By phones in the fault window, without files.
   std::uint64_t relayed_media_count = 0;
   std::uint64_t arrived_media_count = 0;
   DropCounts drop_counts{};

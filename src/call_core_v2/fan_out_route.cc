@@ -9,10 +9,12 @@ namespace {
 constexpr Duration kConfirmationLifetime = 1200ms;
 // A second request precedes the deadline, so that one lost packet avoids no hop.
 constexpr Duration kRequestInterval = 55ms;
-constexpr Duration kFeedbackMargin = 80ms;
+constexpr Duration kFeedbackMargin = 60ms;
 // Of packets with three frames.
 constexpr Duration kMaxPacketInterval = 65ms;
 constexpr Duration kAvoidanceDuration = 10s;
+// The copying relay may be cut off from all others. By then most listeners have shown that.
+constexpr Duration kRelayAvoidanceDuration = 1s;
 
 Duration get_feedback_delay(const PathSnapshot& path) {
   return 2 * (path.base_delay + path.queue_delay) + kFeedbackMargin;
@@ -21,8 +23,9 @@ Duration get_feedback_delay(const PathSnapshot& path) {
 }  // namespace
 
 bool FanOutRoute::avoids_hop(ServerId copying_relay, ServerId listener_relay, TimePoint now) const {
-  return now - avoidance_time_ < kAvoidanceDuration &&
-         avoided_hop_ == Hop{copying_relay, listener_relay};
+  const bool is_same_hop = avoided_hop_.listener_relay == listener_relay;
+  return avoided_hop_.first_relay == copying_relay &&
+         now - avoidance_time_ < (is_same_hop ? kAvoidanceDuration : kRelayAvoidanceDuration);
 }
 
 void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now) {

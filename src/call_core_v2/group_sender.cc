@@ -102,9 +102,10 @@ void GroupSender::add_packet(ByteView packet, const Destination& destination, Ti
   if (request == requests_.end()) {
     request = requests_.insert(
         request,
-        {destination.link, destination.first_relay, {parts.body.begin(), parts.body.end()}});
+        {destination.link, destination.first_relay, destination.relay, {parts.body.begin(), parts.body.end()}});
   }
   request->entries.insert(request->entries.end(), entry.begin(), entry.end());
+  if (request->common_relay != destination.relay) request->common_relay.reset();
   request->listeners.push_back(destination.listener);
   if (destination.avoids_copying_relay) ++request->avoiding_count;
   request->has_primary |= destination.is_primary;
@@ -164,7 +165,7 @@ void GroupSender::send_request(const Request& request) {
   if (sequence_ == 0) stream_ = generate_random<std::uint16_t>(context_.random);
   context_.directory.send_fan_out(request.link,
                                   {.shard_byte = static_cast<std::uint8_t>(context_.own_id),
-                                   .relay = request.relay,
+                                   .relay = request.common_relay.value_or(request.relay),
                                    .stream = stream_,
                                    .sequence = sequence_,
                                    .body = request.body,

@@ -57,6 +57,8 @@ class GroupSender {
   struct Request {
     LinkId link{};
     ServerId relay{};
+    /// The relay of all listeners, if they have the same. The request then needs no hop.
+    std::optional<ServerId> common_relay;
     Bytes body;
     Bytes entries;
     std::vector<DeviceId> listeners;

@@ -134,6 +134,15 @@ std::optional<Hop> remove_label(const sim::World& world, sim::Datagram& datagram
 
 Bytes insert_relay_label(ByteView packet, const sim::DatagramOrigin& origin,
                          sim::RunTime due_time) {
+  if (const std::optional<SharedPacket> shared = decode_shared_packet(packet)) {
+    sim::Datagram body{.origin = origin, .payload = {shared->body.begin(), shared->body.end()}};
+    append_label(body, {HopKind::kRelay, due_time});
+    Bytes labeled(packet.size() + kMaxLabelSize);
+    ByteWriter writer(labeled);
+    encode_shared_packet({shared->header, body.payload, shared->trailer}, writer);
+    labeled.resize(writer.get_size());
+    return labeled;
+  }
   const ByteView key = packet.last(kPacketKeySize);
   sim::Datagram head{.origin = origin, .payload = {packet.begin(), key.begin()}};
   append_label(head, {HopKind::kRelay, due_time});
