@@ -15,7 +15,8 @@ Index find_server(const World& world, const Datagram& datagram, const PacketLaye
 
 void FlowTracker::observe_send(Datagram& datagram) {
   DatagramOrigin& origin = datagram.origin;
-  if (origin.hop_role == HopRole::kNone && uses_flows_ && origin.has_media && origin.has_relay_header)
+  if (origin.hop_role == HopRole::kNone && uses_flows_ && origin.has_media &&
+      origin.has_relay_header)
     origin.hop_role = HopRole::kSharedPacket;
   if (origin.hop_role != HopRole::kFlowPacket && origin.hop_role != HopRole::kProbe) return;
   uses_flows_ = true;

@@ -100,9 +100,10 @@ void GroupSender::add_packet(ByteView packet, const Destination& destination, Ti
            std::ranges::count(each.listeners, destination.listener) == 0;
   });
   if (request == requests_.end()) {
-    request = requests_.insert(
-        request,
-        {destination.link, destination.first_relay, destination.relay, {parts.body.begin(), parts.body.end()}});
+    request = requests_.insert(request, {destination.link,
+                                         destination.first_relay,
+                                         destination.relay,
+                                         {parts.body.begin(), parts.body.end()}});
   }
   request->entries.insert(request->entries.end(), entry.begin(), entry.end());
   if (request->common_relay != destination.relay) request->common_relay.reset();

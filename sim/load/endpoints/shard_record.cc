@@ -66,10 +66,10 @@ void serialize(Archive& archive, sim::Violation& violation) {
 
 template <typename Archive>
 void serialize(Archive& archive, sim::ObserverRecord& record) {
-  auto& [violations, sent_traffic, sent_count, received_count, relayed_count, arrived_count, drop_counts,
-         voice_drops] = record;
-  archive(violations, sent_traffic, sent_count, received_count, relayed_count, arrived_count, drop_counts,
-          voice_drops);
+  auto& [violations, sent_traffic, sent_count, received_count, relayed_count, arrived_count,
+         drop_counts, voice_drops] = record;
+  archive(violations, sent_traffic, sent_count, received_count, relayed_count, arrived_count,
+          drop_counts, voice_drops);
 }
 
 }  // namespace cereal

@@ -1,0 +1,83 @@
+#include "call_core_v2/fan_out_route.h"
+
+#include <gtest/gtest.h>
+
+namespace roamlink::v2 {
+namespace {
+
+constexpr ServerId kCopyingRelay{1};
+constexpr ServerId kListenerRelay{2};
+constexpr ServerId kOtherRelay{3};
+
+class FanOutRouteTest : public testing::Test {
+ protected:
+  /// Sends a packet every 40 ms, and returns the first failure.
+  std::optional<PathId> talk(Duration duration, bool is_answered,
+                             ServerId first_relay = kCopyingRelay) {
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 40ms) {
+      const bool requests_feedback = route_.request_feedback(path_, now_);
+      if (const std::optional<PathId> failure = route_.poll_failure(now_)) return failure;
+      route_.record_packet(path_, first_relay, now_);
+      if (requests_feedback && is_answered) report_arrival(30ms);
+    }
+    return std::nullopt;
+  }
+
+  void report_arrival(Duration slack) {
+    RealtimePayload payload;
+    payload.feedback.emplace().arrivals.emplace_back();
+    payload.feedback->packing_slack = slack;
+    route_.handle_feedback(payload, now_);
+  }
+
+  void report_overdue_frame() {
+    RealtimePayload payload;
+    payload.is_urgent = true;
+    payload.feedback.emplace();
+    route_.handle_feedback(payload, now_);
+  }
+
+  PathSnapshot path_{.id = PathId{7}, .far_end = kListenerRelay, .base_delay = 50ms};
+  TimePoint now_{100s};
+  FanOutRoute route_;
+};
+
+TEST_F(FanOutRouteTest, KeepsAHopThatFeedbackConfirms) {
+  EXPECT_EQ(talk(10s, true), std::nullopt);
+  EXPECT_FALSE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_));
+}
+
+TEST_F(FanOutRouteTest, AvoidsAHopThatNeverDelivers) {
+  EXPECT_EQ(talk(300ms, false), path_.id);
+  EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kOtherRelay, now_));
+  EXPECT_FALSE(route_.avoids_hop(kOtherRelay, kListenerRelay, now_));
+  EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_ + 5s));
+  EXPECT_FALSE(route_.avoids_hop(kCopyingRelay, kOtherRelay, now_ + 5s));
+}
+
+TEST_F(FanOutRouteTest, OverdueFrameIsAFailureAtOnce) {
+  talk(1s, true);
+  report_overdue_frame();
+  EXPECT_EQ(route_.poll_failure(now_), path_.id);
+  EXPECT_EQ(route_.poll_failure(now_), std::nullopt);
+}
+
+TEST_F(FanOutRouteTest, IgnoresAnOverdueFrameOfAnEarlierHopOrAfterTheTalkspurt) {
+  talk(1s, true);
+  talk(80ms, true, kOtherRelay);
+  report_overdue_frame();
+  EXPECT_EQ(talk(1s, true, kOtherRelay), std::nullopt);
+  now_ += 150ms;
+  report_overdue_frame();
+  EXPECT_EQ(route_.poll_failure(now_), std::nullopt);
+}
+
+TEST_F(FanOutRouteTest, AvoidsAHopWithWhichFramesAreLate) {
+  talk(1s, true);
+  report_arrival(0ms);
+  EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_));
+  EXPECT_EQ(route_.poll_failure(now_), std::nullopt);
+}
+
+}  // namespace
+}  // namespace roamlink::v2
