@@ -22,7 +22,7 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
       advance_time_(now),
       protector_(std::move(handshake.protector)),
       paths_(context, links_, peer, sessions.owner, now),
-      clock_(context, peer, paths_, handshake.paths.send_time),
+      clock_(context, peer, paths_, handshake, now),
       state_(context, sessions.calls, paths_, handshake),
       builder_(context, sessions, links_, peer, paths_, protector_, *this),
       liveness_(context, peer, paths_, builder_, now),

@@ -10,6 +10,10 @@ namespace {
 
 // The peer does not know that its report is outdated, so it cannot ask again for a lost one.
 constexpr std::uint8_t kReportCopyCount = 2;
+// Stands for the handshake's response. It answers no challenge, so it grants no lease.
+constexpr ChallengeToken kHandshakeToken{0};
+// A longer round trip may be that of a repeated response.
+constexpr Duration kMaxHandshakeQueueDelay = 30ms;
 
 /// Returns a value that is equal for packets that came over the same links and relay. A frame
 /// packet does not name its sender's link.
@@ -47,13 +51,17 @@ void add_relay_detours(const LinkCandidates& local, const LinkCandidates& remote
 }  // namespace
 
 ClockExchange::ClockExchange(const CoreContext& context, DeviceId peer, const PathSet& paths,
-                             TimePoint handshake_time)
+                             const CompletedHandshake& handshake, TimePoint now)
     : context_(context),
       paths_(paths),
       peer_(peer),
-      clock_(context.directory.get_clock(), handshake_time) {
+      clock_(context.directory.get_clock(), handshake.paths.send_time),
+      is_responder_(handshake.is_responder),
+      response_time_(is_responder_ ? handshake.paths.send_time : context.input_clock.get_arrival_time(now)) {
   const TimePoint discontinuity_time = context.input_clock.get_discontinuity_time();
-  if (discontinuity_time > handshake_time) clock_.handle_local_discontinuity(discontinuity_time);
+  if (discontinuity_time <= handshake.paths.send_time) return;
+  clock_.handle_local_discontinuity(discontinuity_time);
+  response_time_ = kNever;
 }
 
 std::optional<PeerTime> ClockExchange::handle_payload(const IncomingPacket& packet,
@@ -72,12 +80,15 @@ std::optional<PeerTime> ClockExchange::handle_payload(const IncomingPacket& pack
     due_report_count_ = std::max<std::uint8_t>(due_report_count_, 1);
   for (const ChallengeResponse& response : payload.responses)
     record_response(packet, payload, response, send_time, now);
+  if (!is_responder_) response_time_ = kNever;
   return send_time;
 }
 
 void ClockExchange::record_response(const IncomingPacket& packet, const RealtimePayload& payload,
                                     const ChallengeResponse& response, PeerTime send_time,
                                     TimePoint now) {
+  if (response.token == kHandshakeToken)
+ return record_handshake_answer(packet, payload, response.delay, send_time, now);
   const std::optional<SentChallenge> challenge = paths_.find_challenge(response.token);
   if (!challenge) return;
   if (challenge->send_time >= epoch_time_) epoch_ = 0;
@@ -85,6 +96,30 @@ void ClockExchange::record_response(const IncomingPacket& packet, const Realtime
     clock_.record_outbound(challenge->send_time, send_time - response.delay,
                            make_baseline(*path, packet, payload));
   }
+}
+
+void ClockExchange::record_handshake_answer(const IncomingPacket& packet, const RealtimePayload& payload,
+                               Duration delay, PeerTime answer_time, TimePoint now) {
+  if (!is_responder_ || response_time_ == kNever) return;
+  const TimePoint send_time = std::exchange(response_time_, kNever);
+  const std::optional<PathId> id = packet.source ? paths_.find_reverse_path(packet) : paths_.find_control_path(now);
+  const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
+  if (!path) return;
+  RouteBaseline baseline = make_baseline(*path, packet, payload);
+  // The response went to all links of the initiator, so its route is unknown.
+  baseline.route = UINT64_MAX;
+  baseline.is_mixed = true;
+  baseline.idle_rtt = {};
+  const Duration rtt = context_.input_clock.get_arrival_time(now) - send_time - delay;
+  if (rtt <= 2 * path->base_delay + kMaxHandshakeQueueDelay)
+    clock_.record_outbound(send_time, answer_time - delay, baseline);
+}
+
+void ClockExchange::attach_handshake_answer(RealtimePayload& payload, TimePoint now) const {
+  if (is_responder_ || response_time_ == kNever || payload.frames.empty() || now - response_time_ >= kMaxReportedAge)
+    return;
+  payload.responses.push_back({kHandshakeToken, std::chrono::floor<std::chrono::milliseconds>(now - response_time_)});
+  if (estimate_encoded_size(payload) > kMinMtuPayloadSize) payload.responses.pop_back();
 }
 
 RouteBaseline ClockExchange::make_baseline(const PathSnapshot& path, const IncomingPacket& packet,
@@ -120,12 +155,14 @@ void ClockExchange::handle_discontinuity(std::uint64_t next_number, TimePoint no
   clock_.handle_local_discontinuity(now);
   epoch_ = next_number + 1;
   epoch_time_ = now;
+  response_time_ = kNever;
 }
 
 void ClockExchange::stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) {
   payload.sender_link = link;
   payload.timestamp = PeerClock::make_timestamp(now);
   payload.clock_epoch = epoch_;
+  attach_handshake_answer(payload, now);
   if (!payload.responses.empty())
     payload.link_asymmetry = context_.directory.get_reachability(link).asymmetry;
   payload.requests_clock_report = payload.challenge && clock_.needs_report(now);

@@ -8,10 +8,13 @@
 namespace roamlink::v2 {
 
 /// Feeds the PeerClock of one connection from its packets, and writes what the peer's clock needs.
+///
+/// The handshake's response serves as the first challenge, which the initiator's first frames
+/// answer. The responder can thus judge their age on arrival, a round trip earlier.
 class ClockExchange {
  public:
   ClockExchange(const CoreContext& context, DeviceId peer, const PathSet& paths,
-                TimePoint handshake_time);
+                const CompletedHandshake& handshake, TimePoint now);
 
   [[nodiscard]] const PeerClock& get_clock() const { return clock_; }
 
@@ -28,6 +31,9 @@ class ClockExchange {
  private:
   void record_response(const IncomingPacket& packet, const RealtimePayload& payload,
                        const ChallengeResponse& response, PeerTime send_time, TimePoint now);
+  void record_handshake_answer(const IncomingPacket& packet, const RealtimePayload& payload,
+                               Duration delay, PeerTime answer_time, TimePoint now);
+  void attach_handshake_answer(RealtimePayload& payload, TimePoint now) const;
   /// Describes a round trip that left on `path` and returned as `packet`.
   [[nodiscard]] RouteBaseline make_baseline(const PathSnapshot& path, const IncomingPacket& packet,
                                             const RealtimePayload& payload) const;
@@ -42,6 +48,9 @@ class ClockExchange {
   TimePoint epoch_time_;
   std::uint32_t reported_revision_ = 0;
   std::uint8_t due_report_count_ = 0;
+  bool is_responder_;
+  /// When the handshake's response was first sent, or arrived. `kNever` once that is of no use.
+  TimePoint response_time_;
 };
 
 }  // namespace roamlink::v2

@@ -171,6 +171,7 @@ void DatagramDispatcher::handle_packet(const Source& source, MutableByteView pac
 
 Connection* DatagramDispatcher::confirm_handshake(ConnectionId id, TimePoint now) {
   CompletedHandshake handshake = responder_.confirm_handshake(id);
+  handshake.is_responder = true;
   if (context_.paths.directory.get_pool_map().is_revoked(handshake.peer_certificate))
     return nullptr;
   const Result<Connection*> connection =
