@@ -57,7 +57,8 @@ ClockExchange::ClockExchange(const CoreContext& context, DeviceId peer, const Pa
       peer_(peer),
       clock_(context.directory.get_clock(), handshake.paths.send_time),
       is_responder_(handshake.is_responder),
-      response_time_(is_responder_ ? handshake.paths.send_time : context.input_clock.get_arrival_time(now)) {
+      response_time_(is_responder_ ? handshake.paths.send_time
+                                   : context.input_clock.get_arrival_time(now)) {
   const TimePoint discontinuity_time = context.input_clock.get_discontinuity_time();
   if (discontinuity_time <= handshake.paths.send_time) return;
   clock_.handle_local_discontinuity(discontinuity_time);
@@ -88,7 +89,7 @@ void ClockExchange::record_response(const IncomingPacket& packet, const Realtime
                                     const ChallengeResponse& response, PeerTime send_time,
                                     TimePoint now) {
   if (response.token == kHandshakeToken)
- return record_handshake_answer(packet, payload, response.delay, send_time, now);
+    return record_handshake_answer(packet, payload, response.delay, send_time, now);
   const std::optional<SentChallenge> challenge = paths_.find_challenge(response.token);
   if (!challenge) return;
   if (challenge->send_time >= epoch_time_) epoch_ = 0;
@@ -98,11 +99,13 @@ void ClockExchange::record_response(const IncomingPacket& packet, const Realtime
   }
 }
 
-void ClockExchange::record_handshake_answer(const IncomingPacket& packet, const RealtimePayload& payload,
-                               Duration delay, PeerTime answer_time, TimePoint now) {
+void ClockExchange::record_handshake_answer(const IncomingPacket& packet,
+                                            const RealtimePayload& payload, Duration delay,
+                                            PeerTime answer_time, TimePoint now) {
   if (!is_responder_ || response_time_ == kNever) return;
   const TimePoint send_time = std::exchange(response_time_, kNever);
-  const std::optional<PathId> id = packet.source ? paths_.find_reverse_path(packet) : paths_.find_control_path(now);
+  const std::optional<PathId> id =
+      packet.source ? paths_.find_reverse_path(packet) : paths_.find_control_path(now);
   const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
   if (!path) return;
   RouteBaseline baseline = make_baseline(*path, packet, payload);
@@ -116,9 +119,11 @@ void ClockExchange::record_handshake_answer(const IncomingPacket& packet, const 
 }
 
 void ClockExchange::attach_handshake_answer(RealtimePayload& payload, TimePoint now) const {
-  if (is_responder_ || response_time_ == kNever || payload.frames.empty() || now - response_time_ >= kMaxReportedAge)
+  if (is_responder_ || response_time_ == kNever || payload.frames.empty() ||
+      now - response_time_ >= kMaxReportedAge)
     return;
-  payload.responses.push_back({kHandshakeToken, std::chrono::floor<std::chrono::milliseconds>(now - response_time_)});
+  payload.responses.push_back(
+      {kHandshakeToken, std::chrono::floor<std::chrono::milliseconds>(now - response_time_)});
   if (estimate_encoded_size(payload) > kMinMtuPayloadSize) payload.responses.pop_back();
 }
 
