@@ -95,11 +95,11 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
-    path.serves_calls = silence < kCallMemory;
+    path.serves_calls = links_.has_calls();
     path.limits_voice = option.is_congested && silence < kMaxTalkPause;
     const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
     path.move_time = link.move_time;
-    if (option.is_local || !link.uplink.file_bytes_per_s) continue;
+    if (option.is_local || !links_.has_calls() || !link.uplink.file_bytes_per_s) continue;
     const std::size_t path_count = links_.get_file_paths(link.id).get_path_count(now);
     path.max_bytes_per_s = *link.uplink.file_bytes_per_s / static_cast<double>(path_count);
   }

@@ -41,6 +41,8 @@ class LinkTable {
   /// Returns null if the link does not exist.
   [[nodiscard]] const LinkSnapshot* find_snapshot(LinkId link) const;
   [[nodiscard]] DownlinkStatus get_downlink_status() const;
+  /// Returns whether any connection of the device had a call at the last `advance`.
+  [[nodiscard]] bool has_calls() const { return has_calls_; }
   /// Precondition of these three: the link exists.
   [[nodiscard]] LinkMonitor& get_monitor(LinkId link) { return find_link(link)->monitor; }
   [[nodiscard]] LinkEgress& get_egress(LinkId link) { return find_link(link)->egress; }

@@ -110,12 +110,24 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
       metrics_.find_relayed_path(path.link, situation.now) == &path) {
     return request_time + kMaxRequestInterval;
   }
+  if (demand_.activity == Activity::kTransferring && has_unmeasured_files(path, request_time, situation.now))
+    return request_time + kMaxRequestInterval;
   // The report says that the last media was answered, so that the next needs no handover.
   if (traffic != nullptr && path.id == demand_.primary &&
       request_time < traffic->media_time + kFinalReportDelay) {
     return traffic->media_time + kFinalReportDelay;
   }
   return kNever;
+}
+
+bool PathChecks::has_unmeasured_files(const Path& relayed, TimePoint request_time,
+                                      TimePoint now) const {
+  const auto has_new_media = [&](const Path& path) {
+    return path.kind == PathKind::kDirect && path.link == relayed.link && path.traffic &&
+           path.traffic->media_time > request_time && now - path.traffic->media_time < kMediaMemory;
+  };
+  return metrics_.has_device_calls() && std::ranges::any_of(table_.get_paths(), has_new_media) &&
+         metrics_.find_relayed_path(relayed.link, now) == &relayed;
 }
 
 TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
@@ -166,10 +178,8 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
   if (path.priority != PairPriority::kHigh && path.kind != PathKind::kLocal) {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
       return false;
-    // A congested link carries its voice through a relay, which has the smaller headers.
-    const bool is_congested =
-        metrics_.is_link_congested(path.link) || metrics_.is_peer_congested(situation.now);
-    if ((is_congested || demand_.prefers_fan_out) && demand_.activity != Activity::kTransferring)
+    // A contended link carries its voice through a relay, and spends nothing on direct paths.
+    if ((metrics_.is_contended(path.link, situation.now) || demand_.prefers_fan_out) && demand_.activity != Activity::kTransferring)
       return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {
     return false;

@@ -60,6 +60,10 @@ class PathChecks {
   /// These return `kNever` if the path needs no check.
   [[nodiscard]] TimePoint get_probe_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_challenge_time(const Path& path, const Situation& situation) const;
+  /// Returns whether `relayed` must measure its link for the file allowance, because direct paths
+  /// have sent on that link since `request_time`.
+  [[nodiscard]] bool has_unmeasured_files(const Path& relayed, TimePoint request_time,
+                                          TimePoint now) const;
   /// Returns the time for a path that has a lease, or media that is unanswered.
   [[nodiscard]] TimePoint get_renewal_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_retry_time(const Path& path, const Situation& situation) const;

@@ -37,7 +37,7 @@ Duration get_pool_delay(const LinkCandidates* link) {
 
 LinkLimit get_path_limit(const Path& path, TimePoint now) {
   if (path.traffic && path.traffic->meter) return path.traffic->meter->estimator.get_limit(now);
-  return {};
+  return {.level = 1};
 }
 
 void apply_limit(const LinkLimit& limit, PathSnapshot& snapshot) {
@@ -55,19 +55,22 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
   peer_status_ = status;
   if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
   peer_status_time_ = now;
+  // An uncontended link has the full level.
+  if (status.is_congested || status.level < 1) peer_contention_time_ = now;
 }
 
 DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
   const Duration age = now - peer_status_time_;
-  if (age > kPeerFlagLifetime) return {};
-  DownlinkStatus status = peer_status_;
+  DownlinkStatus status = age > kPeerFlagLifetime ? DownlinkStatus{} : peer_status_;
   if (age > kPeerQueueLifetime) status.queue_delay = {};
-  if (age > kPeerLevelLifetime) status.level = 0;
+  if (age > kPeerLevelLifetime) status.level = is_peer_contended(now) ? 0 : 1;
   return status;
 }
 
-bool PathMetrics::is_peer_congested(TimePoint now) const {
-  return get_peer_status(now).is_congested;
+bool PathMetrics::is_contended(LinkId link, TimePoint now) const {
+  const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  return is_peer_contended(now) ||
+         (snapshot != nullptr && (snapshot->uplink.is_contended || snapshot->downlink.is_contended));
 }
 
 bool PathMetrics::is_link_up(LinkId link) const {
@@ -115,7 +118,9 @@ Duration PathMetrics::get_listener_delay(ServerId relay) const {
   const LinkCandidates* link = find_listener_link(relay);
   if (link == nullptr) return kDefaultPoolDelay;
   const auto* binding = std::ranges::find(link->bindings, relay, &RelayBinding::server);
-  return get_pool_delay(link) +
+  // The listener's report names the link that it uses, which need not be its fastest.
+  const bool is_reported = peer_status_.base_delay != Duration{};
+  return (is_reported ? peer_status_.base_delay : get_pool_delay(link)) +
          (binding == link->bindings.end() ? Duration{} : Duration(binding->extra_delay));
 }
 
@@ -223,10 +228,13 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);
     snapshot.is_congested |= peer.is_congested;
+    snapshot.is_contended = is_contended(path.link, now);
   }
   if (path.is_relayed()) {
     snapshot.level = std::min(snapshot.level, peer.level);
     snapshot.queue_delay += peer.queue_delay;
+    // The listener does not report its jitter, which is assumed to be the same.
+    snapshot.jitter *= 2;
   } else {
     apply_limit(get_path_limit(path, now), snapshot);
   }

@@ -33,12 +33,17 @@ class PathMetrics {
   [[nodiscard]] Duration get_challenge_timeout(const Path& path) const;
   /// Returns the relayed path of `link` that is most likely to work, or null.
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
+  [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
   [[nodiscard]] bool is_link_up(LinkId link) const;
   /// Returns whether `link` is congested in either direction.
   [[nodiscard]] bool is_link_congested(LinkId link) const;
-  [[nodiscard]] bool is_peer_congested(TimePoint now) const;
+  /// Returns whether `link` or the peer's downlink is contended.
+  [[nodiscard]] bool is_contended(LinkId link, TimePoint now) const;
 
  private:
+  [[nodiscard]] bool is_peer_contended(TimePoint now) const {
+    return now - peer_contention_time_ < kContentionMemory;
+  }
   [[nodiscard]] DownlinkStatus get_peer_status(TimePoint now) const;
   /// Returns the link to which `relay` most likely delivers, or null.
   [[nodiscard]] const LinkCandidates* find_listener_link(ServerId relay) const;
@@ -53,6 +58,7 @@ class PathMetrics {
   const MediaLedger& ledger_;
   DownlinkStatus peer_status_;
   TimePoint peer_status_time_ = kDistantPast;
+  TimePoint peer_contention_time_ = kDistantPast;
 };
 
 }  // namespace roamlink::v2

@@ -43,6 +43,7 @@ struct PathSnapshot {
   std::optional<LinkId> remote_link;  ///< Absent if the relay selects it, or if it is unknown.
   bool may_send_media = false;
   bool is_congested = false;
+  bool is_contended = false;  ///< A link at either end is; see `LinkLimit::is_contended`.
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.
   /// The worst of the uplink, the path and the peer's downlink.

@@ -8,8 +8,9 @@ namespace {
 
 // A path replaces the primary if it is this much cheaper, which is more than jitter explains.
 constexpr Duration kSwitchMargin = 10ms;
-// With less slack through the relay, a direct path is used although its link is congested.
-constexpr Duration kMinRelayedSlack = 20ms;
+// A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
+// preferred there if it leaves this much of the deadline for jitter.
+constexpr Duration kMinRelayedSlack = 8ms;
 
 constexpr std::uint8_t kMaxFramesPerPacket = 3;
 // For larger frames, the headers that packing saves are not worth its delay.
@@ -49,7 +50,7 @@ class PathSelection {
     const PathSnapshot* relayed = find_best([](const PathSnapshot& path) {
       return path.kind == PathKind::kRelayed && !is_suspect(path);
     });
-    has_relayed_slack_ = relayed != nullptr && get_slack(*relayed, needs) >= kMinRelayedSlack;
+    has_relayed_slack_ = relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
   }
 
   [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current) const {
@@ -119,7 +120,7 @@ class PathSelection {
   [[nodiscard]] Preference get_preference(const PathSnapshot& path) const {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
-      const bool is_costly = (path.is_congested || needs_.prefers_fan_out) && has_relayed_slack_;
+      const bool is_costly = (path.is_contended || needs_.prefers_fan_out) && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;

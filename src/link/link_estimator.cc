@@ -20,7 +20,7 @@ constexpr Duration kCongestionPerExcessMs = 1s;
 constexpr Duration kMaxCongestionDuration = 20s;
 
 // A shortage needs a queue of this excess, after the level has been this low for this long.
-constexpr Duration kMinShortageExcess = 2ms;
+constexpr Duration kMinShortageExcess = 20ms;
 constexpr float kMaxShortageEntryLevel = 0.1F;
 constexpr Duration kShortageEntryDelay = 300ms;
 // As `kMinDecrease` and `kFullDecreaseExcessMs`, of 1 + level.
@@ -39,8 +39,6 @@ constexpr Duration kMaxIncreaseStep = 160ms;
 
 // A policer builds no queue, so its loss counts as this excess.
 constexpr Duration kPolicerExcess = 4ms;
-// Files yield on a link that has carried voice within this time, which exceeds most pauses.
-constexpr Duration kVoiceMemory = 60s;
 
 }  // namespace
 
@@ -58,7 +56,7 @@ void TransitBaseline::restart_baseline() { sample_time_ = kDistantPast; }
 bool LinkEstimator::add_sample(const Sample& sample) {
   const TimePoint now = sample.arrival_time;
   const Duration silence = now - voice_time_;
-  if (silence > kMaxSampleAge) level_ = 0;
+  if (silence > kMaxSampleAge) level_ = get_start_level(now);
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
   if (level_ > kMaxShortageEntryLevel || !is_congested(now)) headroom_time_ = now;
 
@@ -67,8 +65,7 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   bool has_decreased = false;
   if (is_spike) {
     spike_time_ = now;
-    if (now - voice_time_ < kVoiceMemory || files_.get_bytes_per_s(now))
-      has_decreased = files_.decrease_rate(excess > Duration{}, now);
+    has_decreased = files_.decrease_rate(excess > Duration{}, now);
   }
   if (excess > Duration{}) {
     has_decreased |= decrease_level(excess, now) && silence <= kMaxSampleAge;
@@ -84,6 +81,7 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
       std::chrono::duration_cast<Duration>(kCongestionPerExcessMs * (excess_ms + 1));
   congestion_end_time_ =
       std::max(congestion_end_time_, now + std::min(duration, kMaxCongestionDuration));
+  contention_time_ = now;
   const Duration interval = now - decrease_time_;
   const bool is_draining =
       interval < kMaxSampleAge && queue_.get_queue_delay() < decrease_queue_delay_;
@@ -119,7 +117,7 @@ void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received
   // Loss alone is no shortage: refusing talkspurts would not repair a bad radio.
   headroom_time_ = now;
   decrease_level(kPolicerExcess, now);
-  if (now - voice_time_ < kVoiceMemory) files_.decrease_rate(/*has_queue=*/true, now);
+  files_.decrease_rate(/*has_queue=*/true, now);
 }
 
 void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
@@ -128,12 +126,14 @@ void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
 
 void LinkEstimator::restart_level(TimePoint now) {
   level_ = std::min(level_, 0.F);
+  contention_time_ = now;
   files_.restart_rate(now);
 }
 
 LinkLimit LinkEstimator::get_limit(TimePoint now) const {
   const bool is_fresh = queue_.is_fresh(now);
-  const float level = now - voice_time_ > kMaxSampleAge ? std::min(level_, 0.F) : level_;
+  const bool is_silent = now - voice_time_ > kMaxSampleAge;
+  const float level = is_silent && level_ >= 0 ? get_start_level(now) : level_;
   return {.level = is_fresh ? level : std::max(level, 0.F),
           .queue_delay = is_fresh ? queue_.get_queue_delay() : Duration{},
           .jitter = queue_.get_jitter(),
@@ -141,6 +141,7 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .stall_delay = queue_.get_stall_delay(now),
           .loss_ratio = loss_.get_loss_ratio(now),
           .is_congested = is_congested(now),
+          .is_contended = is_contended(now),
           .is_fresh = is_fresh,
           .file_bytes_per_s = files_.get_bytes_per_s(now),
           .voice_time = voice_time_};

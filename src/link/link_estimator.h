@@ -11,6 +11,8 @@ namespace roamlink {
 
 /// The level of the deepest shortage.
 inline constexpr float kMinLevel = -0.25F;
+/// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
+inline constexpr Duration kContentionMemory = 60s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
@@ -23,6 +25,8 @@ struct LinkLimit {
   Duration stall_delay{};  ///< How long the link has recently held packets back.
   float loss_ratio = 0;
   bool is_congested = false;
+  /// It had a queue or a move within `kContentionMemory`, so other devices probably compete for it.
+  bool is_contended = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
@@ -66,6 +70,9 @@ class LinkEstimator {
   /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
+  /// Returns the level at which voice starts after a silence.
+  [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) ? 0 : 1; }
+  [[nodiscard]] bool is_contended(TimePoint now) const { return now - contention_time_ < kContentionMemory; }
   [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
   QueueFilter queue_;
@@ -75,6 +82,7 @@ class LinkEstimator {
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
+  TimePoint contention_time_ = kDistantPast;  ///< Of the last queue or move.
   TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
   /// When the link was last uncongested, or the level clearly above 0.

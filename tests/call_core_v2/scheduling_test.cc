@@ -154,11 +154,11 @@ TEST_F(SelectPathsTest, SelectsNoPathWithoutALease) {
   EXPECT_THAT(plan_.copies, IsEmpty());
 }
 
-TEST_F(SelectPathsTest, TakesACongestedDirectPathOnlyIfTheRelayHasNoSlack) {
+TEST_F(SelectPathsTest, TakesAContendedDirectPathOnlyIfTheRelayHasNoSlack) {
   add_direct_path(PathKind::kDirect);
-  get_path(kWifiDirect).is_congested = true;
+  get_path(kWifiDirect).is_contended = true;
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
-  needs_.deadline = 60ms;
+  needs_.deadline = 55ms;
   EXPECT_EQ(update_plan().primary, kWifiDirect);
 }
 

@@ -52,7 +52,18 @@ class LinkEstimatorTest : public testing::Test {
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
+TEST_F(LinkEstimatorTest, StartsLowOnlyWhileContended) {
+  EXPECT_EQ(get_limit().level, 1);
+  send_packets(1s);
+  send_packets(100ms, 6ms);
+  pause_for(30s);
+  EXPECT_EQ(get_limit().level, 0);
+  pause_for(31s);
+  EXPECT_EQ(get_limit().level, 1);
+}
+
 TEST_F(LinkEstimatorTest, RisesFromZeroToFullWithinASecond) {
+  estimator_.restart_level(now_);
   send_packet({});
   EXPECT_EQ(get_limit().level, 0);
   send_packets(1040ms, {}, 4ms);
@@ -183,11 +194,6 @@ TEST_F(LinkEstimatorTest, LimitsFilesOnOneDelayedPacketBesideVoice) {
   send_file_bytes(1s, 1400);
   EXPECT_GT(get_limit().file_bytes_per_s, limit);
   send_file_bytes(20s, 1400);
-  EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
-}
-
-TEST_F(LinkEstimatorTest, LeavesFilesUnlimitedWithoutVoice) {
-  for (int index = 0; index < 50; ++index) send_packet(30ms, /*has_voice=*/false);
   EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
 }
 
