@@ -78,7 +78,11 @@ void PathChecks::plan_checks(TimePoint now) {
       const bool can_wait = path.state == PathState::kFailed && situation.has_usable_path;
       due_checks_.push_back({path.id, can_wait ? Priority::kUpkeep : Priority::kRecovery, true});
     } else {
-      const bool is_urgent = situation.had_media || path.is_triggered || path.has_lease(now);
+      // The checks of all listeners of a group would fill a thin link.
+      const bool can_wait =
+          demand_.prefers_fan_out && situation.has_usable_path && path.kind != PathKind::kLocal;
+      const bool is_urgent =
+          !can_wait && (situation.had_media || path.is_triggered || path.has_lease(now));
       add_challenge(path, is_urgent ? Priority::kRecovery : Priority::kUpkeep, now);
     }
   }
@@ -113,10 +117,11 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
       metrics_.find_relayed_path(path.link, situation.now) == &path) {
     return request_time + kMaxRequestInterval;
   }
-  if (demand_.activity == Activity::kTransferring && has_unmeasured_files(path, request_time, situation.now))
+  if (demand_.activity == Activity::kTransferring &&
+      has_unmeasured_files(path, request_time, situation.now))
     return request_time + kMaxRequestInterval;
   // The report says that the last media was answered, so that the next needs no handover.
-  if (traffic != nullptr && path.id == demand_.primary &&
+  if (traffic != nullptr && (&path == primary || !metrics_.is_link_congested(path.link)) &&
       request_time < traffic->media_time + kFinalReportDelay) {
     return traffic->media_time + kFinalReportDelay;
   }
@@ -191,7 +196,8 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
       return false;
     // A contended link carries its voice through a relay, and spends nothing on direct paths.
-    if ((metrics_.is_contended(path.link, situation.now) || demand_.prefers_fan_out) && demand_.activity != Activity::kTransferring)
+    if (metrics_.is_contended(path.link, situation.now) &&
+        demand_.activity != Activity::kTransferring)
       return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {
     return false;

@@ -372,17 +372,17 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
     const bool has_other_link =
         path.remote_link && other.remote_link && other.remote_link != path.remote_link;
     if (!other.is_relayed() && !has_other_link)
-      other.unanswered.record_media(allows_long_timeout, now);
+      other.unanswered.record_media(now, allows_long_timeout);
   }
   if (path.is_relayed()) {
     // The relay selects the links, so the media may have gone to any of them.
     for (const LinkCandidates& link : table_.get_peer_candidates().links)
-      ledger_.record_media({link.id, true}, path.get_relay(), allows_long_timeout, now);
+      ledger_.record_relayed_media(link.id, path.get_relay(), now);
     return;
   }
   if (is_voice && !traffic.meter) traffic.meter = std::make_unique<PathTraffic::Meter>();
   if (const auto destination = path.find_destination())
-    ledger_.record_media(*destination, std::nullopt, allows_long_timeout, now);
+    ledger_.record_direct_media(*destination, now);
 }
 
 void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
@@ -412,8 +412,7 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   if (get_overdue_time(*path, now) < timeout_) owner_.request_advance();
 }
 
-std::optional<PathSet::SharedHeader> PathSet::record_shared_packet(PathId id, std::uint64_t number,
-                                                                   TimePoint now) {
+std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t number, TimePoint now) {
   if (!prepare_flow(id, {}, now)) return std::nullopt;
   Path& path = *table_.find_path(id);
   // The relay keeps a handover only for its flow, to which a shared packet does not belong.
@@ -422,7 +421,12 @@ std::optional<PathSet::SharedHeader> PathSet::record_shared_packet(PathId id, st
   path.traffic->send_time = now;
   packets_.record_packet(number, id, now);
   record_media(path, /*is_voice=*/true, now);
-  return SharedHeader{has_handover, path.traffic->request_time};
+  if (path.state < PathState::kUsable &&
+      links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now) ==
+          PathState::kUsable) {
+    mark_usable(path, now);
+  }
+  return has_handover;
 }
 
 std::optional<TimePoint> PathSet::find_send_time(std::uint64_t realtime_number) const {

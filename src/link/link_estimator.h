@@ -72,7 +72,9 @@ class LinkEstimator {
   void increase_level(Duration elapsed, TimePoint now);
   /// Returns the level at which voice starts after a silence.
   [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) ? 0 : 1; }
-  [[nodiscard]] bool is_contended(TimePoint now) const { return now - contention_time_ < kContentionMemory; }
+  [[nodiscard]] bool is_contended(TimePoint now) const {
+    return now - contention_time_ < kContentionMemory;
+  }
   [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
   QueueFilter queue_;
@@ -83,7 +85,7 @@ class LinkEstimator {
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
   TimePoint contention_time_ = kDistantPast;  ///< Of the last queue or move.
-  TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
+  TimePoint spike_time_ = kDistantPast;       ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
   /// When the link was last uncongested, or the level clearly above 0.
   TimePoint headroom_time_ = kDistantPast;
