@@ -165,7 +165,12 @@ void FrameReceiver::mark_feedback(std::optional<PathId> path, TimePoint now) {
 void FrameReceiver::report_overdue_frame(TimePoint now) {
   state_ = State::kOverdue;
   state_timeout_ = now + kMaxFailoverDuration;
-  if (is_frame_relayed_) return mark_feedback(std::nullopt, now);
+  if (is_frame_relayed_) {
+    // Flow reports tell the speaker of a failed relay, but a group's shared packets have none.
+    const auto is_of_group = [](const CallState& call) { return call.member != nullptr; };
+ if (std::ranges::any_of(calls_.get_calls(), is_of_group)) mark_feedback(std::nullopt, now);
+    return;
+  }
   // Either end of the direct path may have failed, so the report leaves on its link and on another.
   // A relay reaches any link of the peer.
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);

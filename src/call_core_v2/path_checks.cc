@@ -20,6 +20,10 @@ constexpr Duration kFinalReportDelay = 400ms;
 // A relayed path that does not answer is probed after a quarter of its outage, within these bounds.
 constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 4s;
+// On a contended link, whose queue may be all that delays the answers.
+constexpr Duration kMinContendedProbeInterval = 500ms;
+// Likewise, direct paths are sought there only after a relay has been silent for this long.
+constexpr Duration kContendedRelayOutage = 1s;
 // A direct path that would replace the primary, but is suspended, is challenged this often.
 constexpr Duration kAdoptionInterval = 1s;
 constexpr Duration kMaxSingleChallengeRtt = 120ms;
@@ -51,8 +55,10 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
     const PathState state = metrics_.get_state(path, now);
     situation.has_usable_path |= state == PathState::kUsable;
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
-    const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
-                          metrics_.is_link_up(path.link);
+    const bool may_work = path.origin == PathOrigin::kCandidate && metrics_.is_link_up(path.link) &&
+                          (state != PathState::kFailed ||
+                           (metrics_.is_contended(path.link, now) &&
+                            now - std::max(path.suspect_time, path.answer_time) < kContendedRelayOutage));
     situation.needs_direct_path =
         !may_work || (demand_.min_deadline != Duration{} &&
                       metrics_.get_base_delay(path) + kDeadlineMargin > demand_.min_deadline);
@@ -108,7 +114,15 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
     if (!demand_.has_media() || (situation.has_usable_path && !metrics_.is_link_up(path.link)))
       return kNever;
     const Duration outage = std::max(request_time - path.suspect_time, Duration{});
-    return request_time + std::clamp(outage / 4, kMinProbeInterval, kMaxProbeInterval);
+    const bool is_contended = metrics_.is_contended(path.link, situation.now);
+    // Beside a path that works, a contended link needs one standby relay and no more.
+    if (is_contended && situation.has_usable_path &&
+        metrics_.find_relayed_path(path.link, situation.now) != &path) {
+      return kNever;
+    }
+    return request_time + std::clamp(outage / 4,
+                                     is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
+                                     kMaxProbeInterval);
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
   const Path* primary = situation.primary;
@@ -196,7 +210,7 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
       return false;
     // A contended link carries its voice through a relay, and spends nothing on direct paths.
-    if (metrics_.is_contended(path.link, situation.now) &&
+    if (!metrics_.is_known_uncontended(path.link, situation.now) &&
         demand_.activity != Activity::kTransferring)
       return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {

@@ -19,6 +19,9 @@ constexpr Duration kResponseMargin = 20ms;
 // A direct path is offered only if feedback can arrive in time for this much of its media.
 constexpr Duration kMinMediaDuration = 40ms;
 
+// This much voice shows whether other devices compete for a link.
+constexpr Duration kMinVoiceDuration = 1s;
+
 // How long each part of the peer's status is valid. A listener repeats it at least once a second.
 constexpr Duration kPeerQueueLifetime = 400ms;
 constexpr Duration kPeerLevelLifetime = 1500ms;
@@ -71,6 +74,12 @@ bool PathMetrics::is_contended(LinkId link, TimePoint now) const {
   const LinkSnapshot* snapshot = links_.find_snapshot(link);
   return is_peer_contended(now) || (snapshot != nullptr && (snapshot->uplink.is_contended ||
                                                             snapshot->downlink.is_contended));
+}
+
+bool PathMetrics::is_known_uncontended(LinkId link, TimePoint now) const {
+  const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  return snapshot != nullptr && !is_contended(link, now) &&
+         snapshot->uplink.voice_duration + snapshot->downlink.voice_duration >= kMinVoiceDuration;
 }
 
 bool PathMetrics::is_link_up(LinkId link) const {

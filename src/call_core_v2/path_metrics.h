@@ -41,6 +41,8 @@ class PathMetrics {
   [[nodiscard]] bool is_link_congested(LinkId link) const;
   /// Returns whether `link` or the peer's downlink is contended.
   [[nodiscard]] bool is_contended(LinkId link, TimePoint now) const;
+  /// Returns whether neither is, although `link` has carried enough voice to show it.
+  [[nodiscard]] bool is_known_uncontended(LinkId link, TimePoint now) const;
 
  private:
   [[nodiscard]] bool is_peer_contended(TimePoint now) const {

@@ -29,12 +29,17 @@ constexpr float kMaxLocalLossRatio = 0.01F;
 constexpr std::uint8_t kLocalRepeatCount = 2;
 
 /// In the order of preference.
-enum class Health : std::uint8_t { kTimely, kSlow, kSuspect, kFailed };
+enum class Health : std::uint8_t { kTimely, kSlow, kUndeliverable, kSuspect, kFailed };
 /// In the order of preference, among paths of equal health.
 enum class Preference : std::uint8_t { kLocal, kDirect, kPreferredLink, kOtherLink, kCostlyDirect };
 
 bool is_suspect(const PathSnapshot& path) {
   return path.state == PathState::kSuspect || path.state == PathState::kFailed;
+}
+
+/// Returns whether the relay of `path` answers, but reaches no link of the listener.
+bool is_undeliverable(const PathSnapshot& path) {
+  return path.kind == PathKind::kRelayed && path.answer_time >= path.suspect_time;
 }
 
 Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
@@ -93,6 +98,22 @@ class PathSelection {
     return best != nullptr && best->state != PathState::kFailed ? best : nullptr;
   }
 
+  /// Returns one path per link through another relay than that of `primary`, and that relay's paths
+  /// on the other links. Whether a link or a relay has failed, one of these avoids it.
+  [[nodiscard]] absl::InlinedVector<PathId, 4> select_probes(const PathSnapshot& primary) const {
+    absl::InlinedVector<PathId, 4> probes;
+    for (const LinkSnapshot& link : links_) {
+      for (const bool has_same_relay : {false, true}) {
+        const PathSnapshot* probe = find_best([&](const PathSnapshot& path) {
+          return path.kind == PathKind::kRelayed && path.link == link.id && &path != &primary &&
+                 (path.far_end == primary.far_end) == has_same_relay;
+        });
+        if (probe != nullptr && link.state == LinkState::kUp) probes.push_back(probe->id);
+      }
+    }
+    return probes;
+  }
+
  private:
   template <typename Predicate>
   [[nodiscard]] const PathSnapshot* find_best(Predicate is_candidate) const {
@@ -113,6 +134,7 @@ class PathSelection {
   }
 
   [[nodiscard]] Health get_health(const PathSnapshot& path) const {
+    if (is_undeliverable(path) && is_link_up(path.link)) return Health::kUndeliverable;
     if (path.state == PathState::kFailed) return Health::kFailed;
     if (path.state == PathState::kSuspect) return Health::kSuspect;
     return get_slack(path, needs_) >= Duration{} ? Health::kTimely : Health::kSlow;
@@ -168,7 +190,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
       sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
-  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested)) {
+  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested && !is_undeliverable(primary))) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }
@@ -211,12 +233,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
     plan.needs_retransmission = current == nullptr || is_suspect(*current);
   } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
-    for (const PathSnapshot& path : paths) {
-      // The relays of a group's listeners are probed once for all of them.
-      if (!needs.prefers_fan_out && &path != primary && path.kind == PathKind::kRelayed &&
-          !is_suspect(path))
-        plan.probes.push_back(path.id);
-    }
+    // The relays of a group's listeners are probed once for all of them.
+    if (!needs.prefers_fan_out) plan.probes = selection.select_probes(*primary);
   }
   return plan;
 }

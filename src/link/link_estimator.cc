@@ -64,13 +64,15 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
   bool has_decreased = false;
   if (is_spike) {
-    spike_time_ = now;
+    contention_time_ = spike_time_ = now;
     has_decreased = files_.decrease_rate(excess > Duration{}, now);
   }
   if (excess > Duration{}) {
     has_decreased |= decrease_level(excess, now) && silence <= kMaxSampleAge;
   } else if (sample.has_voice && silence <= kMaxSampleAge) {
-    increase_level(std::clamp(silence, Duration{}, kMaxIncreaseStep), now);
+    const Duration elapsed = std::clamp(silence, Duration{}, kMaxIncreaseStep);
+ voice_duration_ += elapsed;
+ increase_level(elapsed, now);
   }
   return has_decreased;
 }
@@ -144,7 +146,8 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .is_contended = is_contended(now),
           .is_fresh = is_fresh,
           .file_bytes_per_s = files_.get_bytes_per_s(now),
-          .voice_time = voice_time_};
+          .voice_time = voice_time_,
+ .voice_duration = voice_duration_};
 }
 
 }  // namespace roamlink

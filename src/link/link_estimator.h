@@ -25,11 +25,12 @@ struct LinkLimit {
   Duration stall_delay{};  ///< How long the link has recently held packets back.
   float loss_ratio = 0;
   bool is_congested = false;
-  /// It had a queue or a move within `kContentionMemory`, so other devices probably compete for it.
+  /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably compete for it.
   bool is_contended = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
+  Duration voice_duration{};  ///< For which the link has been measured with voice, in total.
 };
 
 /// Removes the clock offset and the base delay from the transit times to or from one far end.
@@ -84,9 +85,10 @@ class LinkEstimator {
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
-  TimePoint contention_time_ = kDistantPast;  ///< Of the last queue or move.
+  TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packet or move.
   TimePoint spike_time_ = kDistantPast;       ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
+  Duration voice_duration_{};
   /// When the link was last uncongested, or the level clearly above 0.
   TimePoint headroom_time_ = kDistantPast;
 };
