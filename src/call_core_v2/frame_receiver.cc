@@ -168,7 +168,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   if (is_frame_relayed_) {
     // Flow reports tell the speaker of a failed relay, but a group's shared packets have none.
     const auto is_of_group = [](const CallState& call) { return call.member != nullptr; };
- if (std::ranges::any_of(calls_.get_calls(), is_of_group)) mark_feedback(std::nullopt, now);
+    if (std::ranges::any_of(calls_.get_calls(), is_of_group)) mark_feedback(std::nullopt, now);
     return;
   }
   // Either end of the direct path may have failed, so the report leaves on its link and on another.

@@ -55,10 +55,11 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
     const PathState state = metrics_.get_state(path, now);
     situation.has_usable_path |= state == PathState::kUsable;
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
-    const bool may_work = path.origin == PathOrigin::kCandidate && metrics_.is_link_up(path.link) &&
-                          (state != PathState::kFailed ||
-                           (metrics_.is_contended(path.link, now) &&
-                            now - std::max(path.suspect_time, path.answer_time) < kContendedRelayOutage));
+    const bool may_work =
+        path.origin == PathOrigin::kCandidate && metrics_.is_link_up(path.link) &&
+        (state != PathState::kFailed ||
+         (metrics_.is_contended(path.link, now) &&
+          now - std::max(path.suspect_time, path.answer_time) < kContendedRelayOutage));
     situation.needs_direct_path =
         !may_work || (demand_.min_deadline != Duration{} &&
                       metrics_.get_base_delay(path) + kDeadlineMargin > demand_.min_deadline);

@@ -190,7 +190,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
       sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
-  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested && !is_undeliverable(primary))) {
+  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested &&
+                          !is_undeliverable(primary))) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }

@@ -71,8 +71,8 @@ bool LinkEstimator::add_sample(const Sample& sample) {
     has_decreased |= decrease_level(excess, now) && silence <= kMaxSampleAge;
   } else if (sample.has_voice && silence <= kMaxSampleAge) {
     const Duration elapsed = std::clamp(silence, Duration{}, kMaxIncreaseStep);
- voice_duration_ += elapsed;
- increase_level(elapsed, now);
+    voice_duration_ += elapsed;
+    increase_level(elapsed, now);
   }
   return has_decreased;
 }
@@ -147,7 +147,7 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .is_fresh = is_fresh,
           .file_bytes_per_s = files_.get_bytes_per_s(now),
           .voice_time = voice_time_,
- .voice_duration = voice_duration_};
+          .voice_duration = voice_duration_};
 }
 
 }  // namespace roamlink

@@ -25,7 +25,8 @@ struct LinkLimit {
   Duration stall_delay{};  ///< How long the link has recently held packets back.
   float loss_ratio = 0;
   bool is_congested = false;
-  /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably compete for it.
+  /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably
+  /// compete for it.
   bool is_contended = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
