@@ -24,6 +24,7 @@ struct LinkLimit {
   Duration threshold{};    ///< A `queue_delay` above it is congestion.
   Duration stall_delay{};  ///< How long the link has recently held packets back.
   float loss_ratio = 0;
+  bool is_lossy = false;  ///< See `LossMeter::is_lossy`.
   bool is_congested = false;
   /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably
   /// compete for it.
