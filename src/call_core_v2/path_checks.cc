@@ -58,7 +58,7 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
     const bool may_work =
         path.origin == PathOrigin::kCandidate && metrics_.is_link_up(path.link) &&
         (state != PathState::kFailed ||
-         (metrics_.is_contended(path.link, now) &&
+         (metrics_.is_contended(now) &&
           now - std::max(path.suspect_time, path.answer_time) < kContendedRelayOutage));
     situation.needs_direct_path =
         !may_work || (demand_.min_deadline != Duration{} &&
@@ -115,7 +115,7 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
     if (!demand_.has_media() || (situation.has_usable_path && !metrics_.is_link_up(path.link)))
       return kNever;
     const Duration outage = std::max(request_time - path.suspect_time, Duration{});
-    const bool is_contended = metrics_.is_contended(path.link, situation.now);
+    const bool is_contended = metrics_.is_contended(situation.now);
     // Beside a path that works, a contended link needs one standby relay and no more.
     if (is_contended && situation.has_usable_path &&
         metrics_.find_relayed_path(path.link, situation.now) != &path) {

@@ -70,15 +70,16 @@ DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
   return status;
 }
 
-bool PathMetrics::is_contended(LinkId link, TimePoint now) const {
-  const LinkSnapshot* snapshot = links_.find_snapshot(link);
-  return is_peer_contended(now) || (snapshot != nullptr && (snapshot->uplink.is_contended ||
-                                                            snapshot->downlink.is_contended));
+bool PathMetrics::is_contended(TimePoint now) const {
+  return is_peer_contended(now) ||
+         std::ranges::any_of(links_.get_snapshots(), [](const LinkSnapshot& link) {
+           return link.role <= LinkRole::kStandby && (link.uplink.is_contended || link.downlink.is_contended);
+         });
 }
 
 bool PathMetrics::is_known_uncontended(LinkId link, TimePoint now) const {
   const LinkSnapshot* snapshot = links_.find_snapshot(link);
-  return snapshot != nullptr && !is_contended(link, now) &&
+  return snapshot != nullptr && !is_contended(now) &&
          snapshot->uplink.voice_duration + snapshot->downlink.voice_duration >= kMinVoiceDuration;
 }
 
@@ -245,7 +246,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);
     snapshot.is_congested |= peer.is_congested;
-    snapshot.is_contended = is_contended(path.link, now);
+    snapshot.is_contended = is_contended(now);
   }
   if (path.is_relayed()) {
     snapshot.level = std::min(snapshot.level, peer.level);

@@ -39,9 +39,9 @@ class PathMetrics {
   [[nodiscard]] bool is_link_up(LinkId link) const;
   /// Returns whether `link` is congested in either direction.
   [[nodiscard]] bool is_link_congested(LinkId link) const;
-  /// Returns whether `link` or the peer's downlink is contended.
-  [[nodiscard]] bool is_contended(LinkId link, TimePoint now) const;
-  /// Returns whether neither is, although `link` has carried enough voice to show it.
+  /// Returns whether the preferred link, its standby or the peer's downlink is contended.
+  [[nodiscard]] bool is_contended(TimePoint now) const;
+  /// Returns whether none is, although `link` has carried enough voice to show it.
   [[nodiscard]] bool is_known_uncontended(LinkId link, TimePoint now) const;
 
  private:

@@ -186,7 +186,7 @@ TEST_F(LinkEstimatorTest, StaysLossyThroughSilenceUntilVoicePassesWithoutLoss) {
   send_lossy_packets(600ms, 2);
   EXPECT_TRUE(get_limit().is_lossy);
 
-  now_ += 60s;
+  send_time_ += 60s;
   send_lossy_packets(600ms, 1000);
   EXPECT_TRUE(get_limit().is_lossy);
   send_lossy_packets(1100ms, 1000);
