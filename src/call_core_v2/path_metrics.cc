@@ -73,7 +73,8 @@ DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
 bool PathMetrics::is_contended(TimePoint now) const {
   return is_peer_contended(now) ||
          std::ranges::any_of(links_.get_snapshots(), [](const LinkSnapshot& link) {
-           return link.role <= LinkRole::kStandby && (link.uplink.is_contended || link.downlink.is_contended);
+           return link.role <= LinkRole::kStandby &&
+                  (link.uplink.is_contended || link.downlink.is_contended);
          });
 }
 
