@@ -24,7 +24,17 @@ class HopBaseline {
     // A baseline that is too high corrects itself when the queue drains. One that is too low would
     // show a queue for minutes, so only a queue that other relays show is subtracted.
     const Duration known_queue_delay = std::max(limit.queue_delay - limit.threshold, Duration{});
-    return baseline_.add_sample(transit_time_, known_queue_delay, now);
+    delay_ = baseline_.add_sample(transit_time_, known_queue_delay, now);
+    return delay_;
+  }
+
+  /// Raises the baseline so that the last packet's delay is at most `max_delay`, and returns that
+  /// delay. A step of either clock looks like a queue, but does not lengthen a round trip.
+  Duration limit_delay(Duration max_delay, TimePoint now) {
+    if (delay_ <= max_delay + kLimitTolerance) return delay_;
+    baseline_.restart_baseline();
+    delay_ = baseline_.add_sample(transit_time_, max_delay, now);
+    return delay_;
   }
 
   void restart_baseline() { baseline_.restart_baseline(); }
@@ -33,7 +43,11 @@ class HopBaseline {
   /// No queue grows this much between two packets. A clock has changed, as in a server's reboot.
   static constexpr Duration kMaxChange = 1s;
 
+  /// The least RTT exceeds the sum of the two baselines by some jitter.
+  static constexpr Duration kLimitTolerance = 8ms;
+
   TransitBaseline baseline_;
+  Duration delay_{};  ///< Of the last packet.
   HopTime difference_{};
   Duration transit_time_{};
 };

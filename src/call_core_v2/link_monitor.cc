@@ -26,6 +26,10 @@ constexpr Duration kSpareLinkPollInterval = 1s;
 // This long after the last timeout, the periodic proofs suffice.
 constexpr Duration kPollDuration = 10s;
 
+// Between two requests on a link that receives, but on which a peer is not heard.
+constexpr Duration kMappingInterval = 300ms;
+constexpr Duration kContendedMappingInterval = 2s;
+
 // The costs of a link, besides its delay.
 constexpr Duration kCellularCost = 5ms;
 constexpr Duration kMeteredCost = 30ms;
@@ -83,8 +87,9 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   uplink.report_time = now;
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
-  const Duration extra_delay =
-      uplink.baseline.add_sample(report.echo, report.arrival, uplink_.get_limit(now), now);
+  uplink.baseline.add_sample(report.echo, report.arrival, uplink_.get_limit(now), now);
+  const Duration least_rtt = std::min(uplink.min_rtt, home_rtt_.value_or(uplink.min_rtt));
+  const Duration extra_delay = uplink.baseline.limit_delay(now - send_time - least_rtt, now);
   for (std::size_t age = report.transit_differences.size(); age > 0; --age) {
     const std::optional<Duration>& difference = report.transit_differences.at(age - 1);
     if (!difference || age >= received_count) continue;
@@ -120,11 +125,30 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
+  if (std::exchange(proof_time_, reachability.sample_send_time) != proof_time_) {
+    for (RelayStream& stream : streams_) {
+      if (stream.get_arrival_time() > proof_time_)
+        stream.limit_delay(reachability.queueing_delay, stream.get_arrival_time());
+    }
+  }
   const std::optional<Duration> previous_rtt = home_rtt_;
   home_rtt_ = reachability.server_rtt ? std::optional(reachability.min_server_rtt) : std::nullopt;
   if (!previous_rtt || (home_rtt_ && *home_rtt_ <= *previous_rtt + kRouteChangeRtt)) return;
+  restart_baselines();
+}
+
+void LinkMonitor::restart_baselines() {
   uplinks_.clear();
   for (RelayStream& stream : streams_) stream.restart_baseline();
+}
+
+void LinkMonitor::verify_mapping(TimePoint now) {
+  const bool is_contended = uplink_.get_limit(now).is_contended;
+  if (!home_rtt_ ||
+      now - mapping_check_time_ < (is_contended ? kContendedMappingInterval : kMappingInterval))
+    return;
+  mapping_check_time_ = now;
+  proof_need_ = std::max(proof_need_, ProofNeed::kOneRelay);
 }
 
 void LinkMonitor::handle_move(bool has_calls, TimePoint now) {
@@ -195,6 +219,7 @@ ProofNeed LinkMonitor::poll_proof_need(bool is_only_link, TimePoint now) {
 
 TimePoint LinkMonitor::get_next_timeout() const {
   TimePoint timeout = std::min(health_.get_next_timeout(), poll_time_);
+  if (proof_need_ != ProofNeed::kNone) timeout = std::min(timeout, mapping_check_time_);
   for (const RelayStream& stream : streams_) timeout = std::min(timeout, stream.get_overdue_time());
   return timeout;
 }

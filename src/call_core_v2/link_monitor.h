@@ -68,6 +68,10 @@ class LinkMonitor {
   void expect_packet(TimePoint send_time);
   /// Has one relay asked, because the link may have failed unnoticed.
   void request_verification(TimePoint now);
+  /// Has one relay asked, because a peer is not heard, which a new NAT mapping would explain.
+  void verify_mapping(TimePoint now);
+  /// The route or the local clock has changed.
+  void restart_baselines();
   /// Tells the relays with active streams soon, because the content of reports has changed.
   void request_reports(TimePoint now);
 
@@ -125,6 +129,8 @@ class LinkMonitor {
   LinkFeedback feedback_;
   TimePoint evidence_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
+  TimePoint proof_time_ = kDistantPast;  ///< The send time of the last answered proof.
+  TimePoint mapping_check_time_ = kDistantPast;
   /// While nothing has arrived since a timeout: when a relay is asked next, and until when.
   TimePoint poll_time_ = kNever;
   TimePoint poll_end_time_ = kDistantPast;

@@ -196,8 +196,16 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   }
 }
 
+void LinkTable::verify_mappings(TimePoint now) {
+  for (MonitoredLink* link : links_) link->monitor.verify_mapping(now);
+}
+
 void LinkTable::advance(bool has_calls, TimePoint now) {
   has_calls_ = has_calls;
+  if (const TimePoint time = context_.input_clock.get_discontinuity_time();
+      std::exchange(discontinuity_time_, time) != time) {
+    for (MonitoredLink* link : links_) link->monitor.restart_baselines();
+  }
   advance_time_ = now;
   for (MonitoredLink* link : links_) {
     TimePoint other_send_time = kDistantPast;

@@ -54,6 +54,8 @@ class LinkTable {
     return find_link(link)->monitor.get_base_rtt(relay) + get_answer_delay(link);
   }
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
+  /// Has each link's bindings checked, because a peer that should be heard is not. Rate-limited.
+  void verify_mappings(TimePoint now);
   /// Withdraws `source` from the egress of every link.
   void remove_source(PacketSource& source);
 
@@ -130,6 +132,7 @@ class LinkTable {
   std::size_t connection_count_ = 0;
   bool has_calls_ = false;
   TimePoint advance_time_;
+  TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock, as last applied.
   TimePoint snapshot_expiry_time_ = kNever;
 };
 

@@ -13,8 +13,6 @@
 
 namespace roamlink::v2 {
 
-/// How long a direct lease lasts, from the send time of its challenge.
-inline constexpr Duration kLeaseDuration = 5s;
 /// A path fails, and loses its lease, after this many unanswered challenges.
 inline constexpr std::uint8_t kMaxUnansweredCount = 3;
 
@@ -91,11 +89,6 @@ struct Path {
   /// Returns whether this direct path has itself carried some of `unanswered`.
   [[nodiscard]] bool has_unanswered_media() const {
     return traffic && traffic->media_time >= unanswered.get_first_time();
-  }
-  /// Returns the peer's link behind a direct path, if it is known.
-  [[nodiscard]] std::optional<MediaLedger::Destination> find_destination() const {
-    if (!remote_link) return std::nullopt;
-    return MediaLedger::Destination{*remote_link, is_public};
   }
 };
 

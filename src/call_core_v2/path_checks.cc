@@ -112,7 +112,9 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
       std::max(path.check_time, traffic != nullptr ? traffic->request_time : kDistantPast);
   if (path.is_in_doubt()) {
     // The link's own proofs find out when it returns.
-    if (!demand_.has_media() || (situation.has_usable_path && !metrics_.is_link_up(path.link)))
+    if (!demand_.has_media() ||
+        (situation.has_usable_path &&
+         (!metrics_.is_link_up(path.link) || metrics_.has_relay_failed(path, situation.now))))
       return kNever;
     const Duration outage = std::max(request_time - path.suspect_time, Duration{});
     const bool is_contended = metrics_.is_contended(situation.now);

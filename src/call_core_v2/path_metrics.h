@@ -37,6 +37,9 @@ class PathMetrics {
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
   [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
   [[nodiscard]] bool is_link_up(LinkId link) const;
+  [[nodiscard]] bool has_relay_failed(const Path& path, TimePoint now) const {
+    return links_.has_relay_failed(path.get_relay(), now);
+  }
   /// Returns whether `link` is congested in either direction.
   [[nodiscard]] bool is_link_congested(LinkId link) const;
   /// Returns whether the preferred link, its standby or the peer's downlink is contended.

@@ -16,6 +16,9 @@ constexpr Duration kValidationLifetime = 400ms;
 constexpr Duration kMaxSuspectDuration = 300ms;
 // A direct path keeps its estimates over the pauses of a conversation.
 constexpr Duration kMeterLifetime = 10s;
+// A challenge that is unanswered for this long may have been answered to a former NAT mapping.
+constexpr Duration kPeerOverdueAge = 80ms;
+constexpr Duration kStepTolerance = 8ms;
 // Covers two satellite hops in each direction.
 constexpr Duration kChallengeLifetime = 3s;
 constexpr std::size_t kMaxChallengeCount = 128;
@@ -114,6 +117,7 @@ void PathSet::mark_suspect(Path& path, TimePoint now) {
   if (path.is_in_doubt()) return;
   path.state = PathState::kSuspect;
   path.suspect_time = now;
+  if (path.kind == PathKind::kDirect && path.has_unanswered_media()) links_.verify_mappings(now);
 }
 
 void PathSet::mark_failed(Path& path, TimePoint now) {
@@ -226,8 +230,7 @@ void PathSet::clear_media(const SocketAddress& address, TimePoint send_time) {
 
 void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
   answer_time_ = now;
-  if (const auto destination = path.find_destination())
-    ledger_.record_answer(*destination, send_time);
+  ledger_.record_answer(path.get_address(), send_time);
   // Only a challenge's response ends a suspension.
   if (!path.has_lease(now) || now >= path.unanswered.get_end_time(path.base_rtt)) return;
   clear_media(path.get_address(), send_time);
@@ -254,8 +257,14 @@ void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
   meter.clock_offset = expand_truncated(timestamp - static_cast<std::uint64_t>(local_ticks),
                                         kTimestampBits, meter.clock_offset);
   const TimePoint peer_time(Duration(TimestampTicks(local_ticks + meter.clock_offset)));
-  const Duration extra_delay =
-      meter.baseline.add_sample(peer_time - *entry.age - entry.send_time, {}, now);
+  const Duration transit_time = peer_time - *entry.age - entry.send_time;
+  Duration extra_delay = meter.baseline.add_sample(transit_time, {}, now);
+  // A step of either clock looks like a queue, but does not lengthen a round trip.
+  if (const Duration max_delay = path.latest_rtt - path.base_rtt;
+      extra_delay > max_delay + kStepTolerance) {
+    meter.baseline.restart_baseline();
+    extra_delay = meter.baseline.add_sample(transit_time, max_delay, now);
+  }
   meter.estimator.add_sample({entry.send_time, arrival_time - *entry.age, extra_delay, true});
 }
 
@@ -348,6 +357,10 @@ ChallengeToken PathSet::create_challenge(PathId id, TimePoint now) {
     return now - challenge.sent.send_time > kChallengeLifetime;
   });
   if (challenges_.size() == kMaxChallengeCount) challenges_.erase(challenges_.begin());
+  const bool is_peer_overdue = !challenges_.empty() &&
+                               challenges_.back().sent.send_time > answer_time_ &&
+                               now - challenges_.back().sent.send_time > kPeerOverdueAge;
+  if (is_peer_overdue && demand_.has_media()) links_.verify_mappings(now);
   const auto token = generate_random<ChallengeToken>(context_.random);
   challenges_.push_back({token, {id, now}});
   checks_.record_check(id, /*is_probe=*/false, now);
@@ -377,12 +390,11 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
   if (path.is_relayed()) {
     // The relay selects the links, so the media may have gone to any of them.
     for (const LinkCandidates& link : table_.get_peer_candidates().links)
-      ledger_.record_relayed_media(link.id, path.get_relay(), now);
+      ledger_.record_media(link.id, path.far_end, now);
     return;
   }
   if (is_voice && !traffic.meter) traffic.meter = std::make_unique<PathTraffic::Meter>();
-  if (const auto destination = path.find_destination())
-    ledger_.record_direct_media(*destination, now);
+  if (path.remote_link) ledger_.record_media(*path.remote_link, path.far_end, now);
 }
 
 void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
@@ -496,6 +508,7 @@ void PathSet::advance(TimePoint now) {
     has_traffic |= path.traffic != nullptr;
   }
   if (!has_traffic) packets_.clear_packets();
+  ledger_.remove_expired_records(now);
   if (challenges_.empty()) challenges_.shrink_to_fit();
   checks_.plan_checks(now);
   timeout_ = std::min(timeout_, checks_.get_next_timeout());

@@ -39,6 +39,8 @@ class RelayStream {
   Arrival handle_trailer(const HopTrailer& trailer, Content content, const LinkLimit& limit,
                          TimePoint now);
   void restart_baseline() { baseline_.restart_baseline(); }
+  /// See `HopBaseline::limit_delay`.
+  void limit_delay(Duration max_delay, TimePoint now) { baseline_.limit_delay(max_delay, now); }
 
   /// Makes the stream overdue at `time`, unless voice arrives before. `kNever` cancels that.
   void set_overdue_time(TimePoint time) { overdue_time_ = time; }

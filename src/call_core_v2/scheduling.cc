@@ -50,11 +50,12 @@ Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
 class PathSelection {
  public:
   PathSelection(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
-                const StreamNeeds& needs)
-      : paths_(paths), links_(links), needs_(needs) {
+                const StreamNeeds& needs, std::optional<PathId> current)
+      : paths_(paths), links_(links), needs_(needs), current_(current) {
     const PathSnapshot* relayed = find_best([](const PathSnapshot& path) {
       return path.kind == PathKind::kRelayed && !is_suspect(path);
     });
+    if (relayed != nullptr) relayed_cost_ = relayed->cost;
     has_relayed_slack_ =
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
   }
@@ -140,7 +141,15 @@ class PathSelection {
     return get_slack(path, needs_) >= Duration{} ? Health::kTimely : Health::kSlow;
   }
 
+  /// A direct path may spend a third of its slack to spare the relay.
+  [[nodiscard]] bool is_much_slower(const PathSnapshot& direct) const {
+    const Duration hysteresis = direct.id == current_ ? kSwitchMargin : Duration{};
+    return relayed_cost_ &&
+           direct.cost > *relayed_cost_ + get_slack(direct, needs_) / 3 + hysteresis;
+  }
+
   [[nodiscard]] Preference get_preference(const PathSnapshot& path) const {
+    if (path.kind != PathKind::kRelayed && is_much_slower(path)) return Preference::kCostlyDirect;
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
       const bool is_costly = (path.is_contended || needs_.prefers_fan_out) && has_relayed_slack_;
@@ -158,6 +167,8 @@ class PathSelection {
   std::span<const PathSnapshot> paths_;
   std::span<const LinkSnapshot> links_;
   const StreamNeeds& needs_;
+  std::optional<PathId> current_;
+  std::optional<Duration> relayed_cost_;  ///< Of the best relayed path that may work.
   bool has_relayed_slack_ = false;
 };
 
@@ -222,7 +233,7 @@ std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamN
 
 PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
                       const StreamNeeds& needs, const PathPlan& previous, const Tuning& tuning) {
-  const PathSelection selection(paths, links, needs);
+  const PathSelection selection(paths, links, needs, previous.primary);
   const auto found = std::ranges::find(paths, previous.primary, &PathSnapshot::id);
   const PathSnapshot* current = found == paths.end() ? nullptr : &*found;
   const PathSnapshot* primary = selection.select_primary(current);

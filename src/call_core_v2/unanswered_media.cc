@@ -25,49 +25,23 @@ void UnansweredMedia::record_answer(TimePoint send_time) {
   first_time_ = send_time >= last_time_ ? kNever : std::max(first_time_, send_time);
 }
 
-bool MediaLedger::Record::has_other_relay(ServerId relay, TimePoint time) const {
-  const TimePoint last_time =
-      last_relay == relay ? other_relay_time : relayed_media.get_last_time();
-  return last_time > time && last_time >= relayed_media.get_first_time();
-}
-
-TimePoint MediaLedger::Record::get_other_time(ServerId relay, TimePoint time) const {
-  TimePoint first_time = has_other_relay(relay, time) ? relayed_media.get_first_time() : kNever;
-  for (const UnansweredMedia* media : {&host_media, &public_media}) {
-    if (media->get_last_time() > time) first_time = std::min(first_time, media->get_first_time());
-  }
-  return first_time;
-}
-
-MediaLedger::Record& MediaLedger::ensure_record(LinkId link) {
-  const auto record = std::ranges::find(records_, link, &Record::link);
-  return record != records_.end() ? *record : records_.emplace_back(Record{.link = link});
-}
-
-void MediaLedger::record_direct_media(Destination destination, TimePoint now) {
-  Record& record = ensure_record(destination.link);
-  (destination.is_public ? record.public_media : record.host_media).record_media(now);
-}
-
-void MediaLedger::record_relayed_media(LinkId link, ServerId relay, TimePoint now) {
-  Record& record = ensure_record(link);
-  if (record.last_relay != relay) record.other_relay_time = record.relayed_media.get_last_time();
-  record.last_relay = relay;
-  record.relayed_media.record_media(now);
+void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now) {
+  auto record = std::ranges::find_if(
+      records_, [&](const Record& each) { return each.link == link && each.far_end == far_end; });
+  if (record == records_.end()) record = records_.insert(record, {link, far_end});
+  record->media.record_media(now);
 }
 
 void MediaLedger::suspend_link(LinkId link, TimePoint now) {
-  Record& record = ensure_record(link);
-  record.last_relay.reset();
-  record.relayed_media.record_media(now - kUnansweredMediaLimit);
-  record.relayed_media.record_media(now);
+  // No path has the unspecified address, so only a relay can answer this.
+  for (const TimePoint time : {now - kUnansweredMediaLimit, now})
+    record_media(link, SocketAddress{}, time);
 }
 
-void MediaLedger::record_answer(Destination destination, TimePoint send_time) {
-  Record& record = ensure_record(destination.link);
-  record.host_media.record_answer(send_time);
-  if (destination.is_public) record.public_media.record_answer(send_time);
-  remove_empty_records();
+void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_time) {
+  for (Record& record : records_) {
+    if (record.far_end == FarEnd(address)) record.media.record_answer(send_time);
+  }
 }
 
 void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
@@ -76,41 +50,34 @@ void MediaLedger::record_report(ServerId relay, const Handover& unanswered, Time
   const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
   for (Record& record : records_) {
     if ((unanswered.suspended_links & get_link_bit(record.link)) != 0) continue;
-    const TimePoint known_time = std::min(answer_time, handover_time);
-    record.host_media.record_answer(known_time);
-    record.public_media.record_answer(known_time);
-    record.relayed_media.record_answer(record.has_other_relay(relay, handover_time) ? known_time
-                                                                                    : answer_time);
+    record.media.record_answer(
+        record.far_end == FarEnd(relay) ? answer_time : std::min(answer_time, handover_time));
   }
-  remove_empty_records();
 }
 
-void MediaLedger::remove_empty_records() {
-  std::erase_if(records_, [](const Record& record) {
-    return record.host_media.is_empty() && record.public_media.is_empty() &&
-           record.relayed_media.is_empty();
+void MediaLedger::remove_expired_records(TimePoint now) {
+  std::erase_if(records_, [now](const Record& record) {
+    return record.media.is_empty() || now - record.media.get_last_time() > kLeaseDuration;
   });
+  if (records_.empty()) records_.shrink_to_fit();
 }
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
                                                    Duration transit_time, TimePoint now) const {
-  const auto is_known = [&](const Record& record) {
-    return record.get_other_time(relay, handover_time) == kNever;
-  };
-  if (std::ranges::all_of(records_, is_known)) return std::nullopt;
-  // A handover replaces the flow's previous one, so it repeats the older media too.
   Handover handover;
-  for (const Record& record : records_) {
-    const TimePoint first_time = record.get_other_time(relay, kDistantPast);
-    if (first_time == kNever) continue;
-    const Duration age = now + transit_time - first_time;
+  bool is_needed = false;
+  // A handover replaces the flow's previous one, so it repeats the older media too.
+  for (const auto& [link, far_end, media] : records_) {
+    if (media.is_empty() || far_end == FarEnd(relay)) continue;
+    is_needed |= media.get_last_time() > handover_time;
+    const Duration age = now + transit_time - media.get_first_time();
     if (age >= kUnansweredMediaLimit) {
-      handover.suspended_links |= get_link_bit(record.link);
+      handover.suspended_links |= get_link_bit(link);
     } else {
       handover.unanswered_age = std::max(handover.unanswered_age, age);
     }
   }
-  return handover;
+  return is_needed ? std::optional(handover) : std::nullopt;
 }
 
 }  // namespace roamlink::v2

@@ -1,14 +1,18 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/time_util.h"
+#include "roamlink/address.h"
 #include "wire/hop_messages.h"
 
 namespace roamlink::v2 {
 
+/// How long a direct lease lasts, from the send time of its challenge. A relay's is shorter.
+inline constexpr Duration kLeaseDuration = 5s;
 /// How long media to one destination may go unanswered (P1).
 inline constexpr Duration kUnansweredMediaLimit = 300ms;
 /// Twice the longest one-way delay with which a frame meets the default deadline.
@@ -35,28 +39,26 @@ class UnansweredMedia {
   TimePoint strict_time_ = kDistantPast;  ///< Of the last media without the long timeout.
 };
 
-/// The unanswered media to each link of the peer, over all paths, for handovers. Without them,
-/// every relay would give the new owner of an address its own 300 ms.
+/// The unanswered media of one connection by destination, for handovers. Without them, every relay
+/// would give the new owner of an address its own 300 ms.
 ///
-/// An answer at a host address does not vouch for the link's public address, and no direct answer
-/// vouches for the address that a relay has, so each of the three is recorded apart.
+/// An answer at one address vouches for no other, and not for the address that a relay has: the
+/// link may have moved. Only a relay that knew of the media can vouch for the whole link.
 class MediaLedger {
  public:
-  struct Destination {
-    LinkId link{};
-    bool is_public = false;
-  };
+  using FarEnd = std::variant<ServerId, SocketAddress>;
 
-  void record_direct_media(Destination destination, TimePoint now);
-  void record_relayed_media(LinkId link, ServerId relay, TimePoint now);
-  void record_answer(Destination destination, TimePoint send_time);
+  /// `link` is the peer's.
+  void record_media(LinkId link, const FarEnd& far_end, TimePoint now);
+  void record_answer(const SocketAddress& address, TimePoint send_time);
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
   /// Applies what `relay` knew of the links when the packet of `send_time` arrived. It knew the
-  /// media of other paths only up to `handover_time`, so it cannot vouch for a link with later
-  /// media.
+  /// media of other paths only up to `handover_time`.
   void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
                      TimePoint handover_time);
+  /// Forgets media that is older than the proof that any relay requires.
+  void remove_expired_records(TimePoint now);
 
   /// Returns what `relay` must be told, if other paths have had unanswered media after
   /// `handover_time`. The packet with it takes `transit_time` to the relay.
@@ -66,22 +68,11 @@ class MediaLedger {
  private:
   struct Record {
     LinkId link{};
-    std::optional<ServerId> last_relay;
-    TimePoint other_relay_time = kDistantPast;  ///< Of the last media through another relay.
-    UnansweredMedia host_media;
-    UnansweredMedia public_media;
-    UnansweredMedia relayed_media;
-
-    /// Returns the oldest send time of the unanswered media, if some that was sent after `time` has
-    /// not crossed `relay`. Otherwise, returns `kNever`.
-    [[nodiscard]] TimePoint get_other_time(ServerId relay, TimePoint time) const;
-    [[nodiscard]] bool has_other_relay(ServerId relay, TimePoint time) const;
+    FarEnd far_end;
+    UnansweredMedia media;
   };
 
-  Record& ensure_record(LinkId link);
-  void remove_empty_records();
-
-  std::vector<Record> records_;  ///< Only of links with unanswered media.
+  std::vector<Record> records_;
 };
 
 }  // namespace roamlink::v2

@@ -2,14 +2,17 @@
 
 #include <gtest/gtest.h>
 
+#include "support/test_fleet.h"
+
 namespace roamlink::v2 {
 namespace {
 
 constexpr TimePoint kStart{100s};
 constexpr ServerId kRelay{1};
 constexpr ServerId kOtherRelay{2};
-constexpr MediaLedger::Destination kHost{LinkId{1}, /*is_public=*/false};
-constexpr MediaLedger::Destination kPublic{LinkId{1}, /*is_public=*/true};
+constexpr LinkId kLink{1};
+const SocketAddress kHost = test::parse_address("10.0.0.1:7400");
+const SocketAddress kPublic = test::parse_address("203.0.113.1:7400");
 constexpr Duration kRtt = 50ms;
 
 TEST(UnansweredMediaTest, LimitCountsFromTheNewestAnsweredPacket) {
@@ -41,9 +44,9 @@ std::optional<Duration> find_age(const MediaLedger& ledger) {
   return std::chrono::round<std::chrono::milliseconds>(handover->unanswered_age);
 }
 
-TEST(MediaLedgerTest, AnswerAtAHostAddressDoesNotVouchForThePublicAddress) {
+TEST(MediaLedgerTest, AnswerAtOneAddressVouchesForNoOther) {
   MediaLedger ledger;
-  ledger.record_direct_media(kPublic, kStart);
+  ledger.record_media(kLink, kPublic, kStart);
   ledger.record_answer(kHost, kStart + 10ms);
   EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_answer(kPublic, kStart + 10ms);
@@ -52,28 +55,28 @@ TEST(MediaLedgerTest, AnswerAtAHostAddressDoesNotVouchForThePublicAddress) {
 
 TEST(MediaLedgerTest, DirectAnswerDoesNotVouchForARelay) {
   MediaLedger ledger;
-  ledger.record_relayed_media(kPublic.link, kRelay, kStart);
+  ledger.record_media(kLink, kRelay, kStart);
   ledger.record_answer(kPublic, kStart + 10ms);
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
 TEST(MediaLedgerTest, HandoverIncludesItsOwnTransitTime) {
   MediaLedger ledger;
-  ledger.record_direct_media(kHost, kStart);
+  ledger.record_media(kLink, kHost, kStart);
   EXPECT_EQ(ledger.make_handover(kRelay, kDistantPast, 30ms, kStart + 100ms)->unanswered_age,
             130ms);
 }
 
 TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
   MediaLedger ledger;
-  ledger.record_relayed_media(kPublic.link, kRelay, kStart);
+  ledger.record_media(kLink, kRelay, kStart);
   ledger.record_report(kRelay, {}, kStart, kStart);
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
 TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
   MediaLedger ledger;
-  ledger.record_relayed_media(kPublic.link, kRelay, kStart);
+  ledger.record_media(kLink, kRelay, kStart);
   EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, {}, kStart + 100ms));
 
   const auto early = ledger.make_handover(kOtherRelay, kDistantPast, {}, kStart + 100ms);
@@ -88,8 +91,8 @@ TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
 
 TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
   MediaLedger ledger;
-  ledger.record_direct_media(kPublic, kStart);
-  ledger.record_relayed_media(kPublic.link, kRelay, kStart + 20ms);
+  ledger.record_media(kLink, kPublic, kStart);
+  ledger.record_media(kLink, kRelay, kStart + 20ms);
   ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms,
                        /*handover_time=*/kStart - 1ms);
   EXPECT_EQ(find_age(ledger), 100ms);
