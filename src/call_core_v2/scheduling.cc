@@ -8,8 +8,9 @@ namespace {
 
 // A path replaces the primary if it is this much cheaper, which is more than jitter explains.
 constexpr Duration kSwitchMargin = 10ms;
-// With less slack through the relay, a direct path is used although its link is congested.
-constexpr Duration kMinRelayedSlack = 20ms;
+// A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
+// preferred there if it leaves this much of the deadline for jitter.
+constexpr Duration kMinRelayedSlack = 8ms;
 
 constexpr std::uint8_t kMaxFramesPerPacket = 3;
 // For larger frames, the headers that packing saves are not worth its delay.
@@ -28,12 +29,17 @@ constexpr float kMaxLocalLossRatio = 0.01F;
 constexpr std::uint8_t kLocalRepeatCount = 2;
 
 /// In the order of preference.
-enum class Health : std::uint8_t { kTimely, kSlow, kSuspect, kFailed };
+enum class Health : std::uint8_t { kTimely, kSlow, kUndeliverable, kSuspect, kFailed };
 /// In the order of preference, among paths of equal health.
 enum class Preference : std::uint8_t { kLocal, kDirect, kPreferredLink, kOtherLink, kCostlyDirect };
 
 bool is_suspect(const PathSnapshot& path) {
   return path.state == PathState::kSuspect || path.state == PathState::kFailed;
+}
+
+/// Returns whether the relay of `path` answers, but reaches no link of the listener.
+bool is_undeliverable(const PathSnapshot& path) {
+  return path.kind == PathKind::kRelayed && path.answer_time >= path.suspect_time;
 }
 
 Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
@@ -44,12 +50,14 @@ Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
 class PathSelection {
  public:
   PathSelection(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
-                const StreamNeeds& needs)
-      : paths_(paths), links_(links), needs_(needs) {
+                const StreamNeeds& needs, std::optional<PathId> current)
+      : paths_(paths), links_(links), needs_(needs), current_(current) {
     const PathSnapshot* relayed = find_best([](const PathSnapshot& path) {
       return path.kind == PathKind::kRelayed && !is_suspect(path);
     });
-    has_relayed_slack_ = relayed != nullptr && get_slack(*relayed, needs) >= kMinRelayedSlack;
+    if (relayed != nullptr) relayed_cost_ = relayed->cost;
+    has_relayed_slack_ =
+        relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
   }
 
   [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current) const {
@@ -91,6 +99,22 @@ class PathSelection {
     return best != nullptr && best->state != PathState::kFailed ? best : nullptr;
   }
 
+  /// Returns one path per link through another relay than that of `primary`, and that relay's paths
+  /// on the other links. Whether a link or a relay has failed, one of these avoids it.
+  [[nodiscard]] absl::InlinedVector<PathId, 4> select_probes(const PathSnapshot& primary) const {
+    absl::InlinedVector<PathId, 4> probes;
+    for (const LinkSnapshot& link : links_) {
+      for (const bool has_same_relay : {false, true}) {
+        const PathSnapshot* probe = find_best([&](const PathSnapshot& path) {
+          return path.kind == PathKind::kRelayed && path.link == link.id && &path != &primary &&
+                 (path.far_end == primary.far_end) == has_same_relay;
+        });
+        if (probe != nullptr && link.state == LinkState::kUp) probes.push_back(probe->id);
+      }
+    }
+    return probes;
+  }
+
  private:
   template <typename Predicate>
   [[nodiscard]] const PathSnapshot* find_best(Predicate is_candidate) const {
@@ -111,15 +135,24 @@ class PathSelection {
   }
 
   [[nodiscard]] Health get_health(const PathSnapshot& path) const {
+    if (is_undeliverable(path) && is_link_up(path.link)) return Health::kUndeliverable;
     if (path.state == PathState::kFailed) return Health::kFailed;
     if (path.state == PathState::kSuspect) return Health::kSuspect;
     return get_slack(path, needs_) >= Duration{} ? Health::kTimely : Health::kSlow;
   }
 
+  /// A direct path may spend a third of its slack to spare the relay.
+  [[nodiscard]] bool is_much_slower(const PathSnapshot& direct) const {
+    const Duration hysteresis = direct.id == current_ ? kSwitchMargin : Duration{};
+    return relayed_cost_ &&
+           direct.cost > *relayed_cost_ + get_slack(direct, needs_) / 3 + hysteresis;
+  }
+
   [[nodiscard]] Preference get_preference(const PathSnapshot& path) const {
+    if (path.kind != PathKind::kRelayed && is_much_slower(path)) return Preference::kCostlyDirect;
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
-      const bool is_costly = (path.is_congested || needs_.prefers_fan_out) && has_relayed_slack_;
+      const bool is_costly = (path.is_contended || needs_.prefers_fan_out) && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -134,6 +167,8 @@ class PathSelection {
   std::span<const PathSnapshot> paths_;
   std::span<const LinkSnapshot> links_;
   const StreamNeeds& needs_;
+  std::optional<PathId> current_;
+  std::optional<Duration> relayed_cost_;  ///< Of the best relayed path that may work.
   bool has_relayed_slack_ = false;
 };
 
@@ -166,7 +201,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
       sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
-  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested)) {
+  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested &&
+                          !is_undeliverable(primary))) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }
@@ -197,7 +233,7 @@ std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamN
 
 PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
                       const StreamNeeds& needs, const PathPlan& previous, const Tuning& tuning) {
-  const PathSelection selection(paths, links, needs);
+  const PathSelection selection(paths, links, needs, previous.primary);
   const auto found = std::ranges::find(paths, previous.primary, &PathSnapshot::id);
   const PathSnapshot* current = found == paths.end() ? nullptr : &*found;
   const PathSnapshot* primary = selection.select_primary(current);
@@ -209,12 +245,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
     plan.needs_retransmission = current == nullptr || is_suspect(*current);
   } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
-    for (const PathSnapshot& path : paths) {
-      // The relays of a group's listeners are probed once for all of them.
-      if (!needs.prefers_fan_out && &path != primary && path.kind == PathKind::kRelayed &&
-          !is_suspect(path))
-        plan.probes.push_back(path.id);
-    }
+    // The relays of a group's listeners are probed once for all of them.
+    if (!needs.prefers_fan_out) plan.probes = selection.select_probes(*primary);
   }
   return plan;
 }
