@@ -20,7 +20,7 @@ constexpr Duration kVerificationMargin = 250ms;
 
 // One lost packet causes no request, because the next one arrives within this time.
 constexpr Duration kFirstPollDelay = 40ms;
-// Between two requests on a link on which nothing has arrived since a timeout.
+// Between two requests after a timeout.
 constexpr Duration kOnlyLinkPollInterval = 200ms;
 constexpr Duration kSpareLinkPollInterval = 1s;
 // This long after the last timeout, the periodic proofs suffice.
@@ -47,7 +47,14 @@ Duration get_overdue_margin(const LinkLimit& downlink) {
 void LinkMonitor::record_reception(TimePoint now) {
   health_.record_reception(now);
   evidence_time_ = now - get_base_delay();
-  poll_time_ = kNever;
+  // On a congested link, a timeout is most likely a queue, which requests would lengthen.
+  if (poll_time_ != kNever && is_uplink_congested(now)) poll_time_ = kNever;
+}
+
+void LinkMonitor::record_overdue_frame(TimePoint now) {
+  const TimePoint send_time = now - get_base_delay() - kAssumedPacketInterval / 2;
+  if (evidence_time_ < send_time) health_.record_timeout(send_time);
+  schedule_poll(now);
 }
 
 void LinkMonitor::record_timeout(TimePoint send_time) {
@@ -57,9 +64,12 @@ void LinkMonitor::record_timeout(TimePoint send_time) {
 
 void LinkMonitor::record_missing_packet(TimePoint send_time) {
   health_.record_timeout(send_time);
-  poll_time_ = std::min(poll_time_,
-                        std::max(send_time + get_base_delay() + kFirstPollDelay, next_poll_time_));
-  poll_end_time_ = send_time + kPollDuration;
+  schedule_poll(send_time + get_base_delay() + kFirstPollDelay);
+}
+
+void LinkMonitor::schedule_poll(TimePoint time) {
+  poll_time_ = std::min(poll_time_, std::max(time, next_poll_time_));
+  poll_end_time_ = time + kPollDuration;
 }
 
 LinkMonitor::Uplink& LinkMonitor::ensure_uplink(ServerId relay, TimePoint now) {
@@ -114,6 +124,7 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   RelayStream& stream = ensure_stream(relay, now);
   const RelayStream::Arrival arrival = stream.handle_trailer(trailer, content, limit, now);
   evidence_time_ -= arrival.extra_delay;
+  poll_time_ = kNever;
   downlink_.record_delivery(arrival.sent_count, 1, now);
   if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
     request_reports(now);
@@ -125,6 +136,8 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
+  if (reachability.sample_send_time != proof_send_time_ && !health_.has_timeout()) poll_time_ = kNever;
+  proof_send_time_ = reachability.sample_send_time;
   if (std::exchange(proof_time_, reachability.sample_send_time) != proof_time_) {
     for (RelayStream& stream : streams_) {
       if (stream.get_arrival_time() > proof_time_)
@@ -207,7 +220,7 @@ std::optional<DueReport> LinkMonitor::poll_report(TimePoint now) {
 ProofNeed LinkMonitor::poll_proof_need(bool is_only_link, TimePoint now) {
   if (now >= poll_time_) {
     // No other link can show the failure of an only link, so its second request has timeouts.
-    const bool is_repeated = now < next_poll_time_ + kOnlyLinkPollInterval;
+    const bool is_repeated = health_.has_timeout() && now < next_poll_time_ + kOnlyLinkPollInterval;
     proof_need_ =
         std::max(proof_need_, is_only_link && is_repeated && is_responsive_ ? ProofNeed::kAllRelays
                                                                             : ProofNeed::kOneRelay);

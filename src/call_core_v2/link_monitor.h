@@ -47,6 +47,8 @@ class LinkMonitor {
                           std::size_t sent_count, std::size_t received_count, TimePoint now);
   /// A flow's answer to a packet of `send_time` is overdue.
   void record_timeout(TimePoint send_time);
+  /// A frame that a peer should have sent directly to this link is overdue at `now`.
+  void record_overdue_frame(TimePoint now);
   [[nodiscard]] LinkSnapshot get_snapshot(TimePoint now) const;
   /// Returns the least RTT to `relay`, or an estimate from the nearest home.
   [[nodiscard]] Duration get_base_rtt(ServerId relay) const;
@@ -113,6 +115,7 @@ class LinkMonitor {
   [[nodiscard]] Duration compute_cost(const LinkSnapshot& snapshot, TimePoint now) const;
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
+  void schedule_poll(TimePoint time);
   void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
 
   const LocalLink& link_;
@@ -131,9 +134,11 @@ class LinkMonitor {
   TimePoint move_time_ = kDistantPast;
   TimePoint proof_time_ = kDistantPast;  ///< The send time of the last answered proof.
   TimePoint mapping_check_time_ = kDistantPast;
-  /// While nothing has arrived since a timeout: when a relay is asked next, and until when.
+  /// From a timeout until a relay reaches the link at its bound address: when one is asked next, and
+  /// until when. Other packets also arrive after a NAT rebind, which leaves the bindings stale.
   TimePoint poll_time_ = kNever;
   TimePoint poll_end_time_ = kDistantPast;
+  TimePoint proof_send_time_ = kDistantPast;  ///< Of the last request that was answered.
   TimePoint next_poll_time_ = kDistantPast;  ///< The earliest that the rate limit allows.
 };
 

@@ -85,6 +85,7 @@ struct CertificateFound {
   UplinkOffers uplinks;                   ///< For a beacon: what the peer offers as a gateway.
   std::optional<DeviceId> sought_member;  ///< For a beacon: whom the peer asks forwarding to.
   bool is_bound = false;  ///< It comes from a relay, at which the peer therefore has a binding.
+  std::optional<ServerId> relay;  ///< That relay, if its address is known.
 };
 struct PoolMapChanged {};
 /// `get_pool_map_status` has a later confirmation since `request_pool_map_confirmation`.

@@ -34,6 +34,8 @@ class RouteRegistration {
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
   /// Returns the key of trailers and link reports, or null without a table.
   [[nodiscard]] const SymmetricKey* find_hop_key() const { return key_ ? &hop_key_ : nullptr; }
+  /// Returns whether the next `start_update` starts a table with routes.
+  [[nodiscard]] bool awaits_new_table() const { return !key_ && has_pending_addition_; }
   /// Returns whether a route waits for the next update. A removal can wait for the next burst.
   [[nodiscard]] bool has_pending_addition() const { return has_pending_addition_; }
 

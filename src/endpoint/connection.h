@@ -95,7 +95,10 @@ class Connection final : private Channel::Owner {
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
   void handle_certificate(const Certificate& certificate, TimePoint now);
   /// Records that a relay has a binding of the peer.
-  void record_peer_binding(TimePoint now) { peer_binding_time_ = now; }
+  void record_peer_binding(std::optional<ServerId> relay, TimePoint now) {
+    peer_binding_time_ = now;
+    if (initiator_ && relay) initiator_->prefer_relay(*relay);
+  }
   void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// The system reported a change of `link` that left its addresses as they were.

@@ -164,7 +164,7 @@ bool Device::process_directory_events(TimePoint now) {
         handle_certificate(event.certificate, event.local_route, now);
         if (!event.is_bound) return;
         update_connection(compute_device_id(event.certificate.name),
-                          [now](Connection& connection) { connection.record_peer_binding(now); });
+                          [&](Connection& connection) { connection.record_peer_binding(event.relay, now); });
       },
       [&](const PoolMapConfirmed&) {
         for (Connection* connection : connections_.list_connections()) {

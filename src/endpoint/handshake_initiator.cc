@@ -36,6 +36,12 @@ void HandshakeInitiator::add_address(const SocketAddress& address, std::optional
   attempt_time_ = now;
 }
 
+void HandshakeInitiator::prefer_relay(ServerId relay) {
+  if (attempt_count_ > 0 || (LocalLinks::get_features() & kHopFeature) == 0) return;
+  const HomeServers homes = context_.directory.get_pool_map().get_home_servers(peer_);
+  first_home_index_ = static_cast<std::size_t>(std::ranges::find(homes, relay) - homes.begin());
+}
+
 void HandshakeInitiator::restart_attempts(TimePoint now) {
   attempt_count_ = 0;
   attempt_time_ = now;
@@ -69,7 +75,7 @@ void HandshakeInitiator::send_initiation(TimePoint now) {
   for (const LocalLink* link : context_.links.get_links()) {
     if (is_gateway_link(link->get_id()) && !should_use_gateways()) continue;
     for (std::size_t index = 0; link->reaches_pool() && index < kHomeServerCount; ++index) {
-      if (!uses_all_homes_ && index != attempt_count_ % kHomeServerCount) continue;
+      if (!uses_all_homes_ && index != (first_home_index_ + attempt_count_) % kHomeServerCount) continue;
       context_.directory.send_to_device(link->get_id(), peer_, index, TrafficClass::kHandshake,
                                         initiation_, now);
     }

@@ -28,6 +28,8 @@ class HandshakeInitiator {
   void set_certificate(const Certificate& certificate, TimePoint now);
   /// Adds an address at which the peer may be, on `link` or on every link that can reach it.
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
+  /// Sends the first initiation through `relay`, which has just answered for the peer.
+  void prefer_relay(ServerId relay);
   /// Makes the next attempt now and the following ones soon, because there is a new route.
   void restart_attempts(TimePoint now);
 
@@ -66,6 +68,7 @@ class HandshakeInitiator {
   TimePoint first_send_time_;
   std::vector<DirectAddress> addresses_;
   std::size_t attempt_count_ = 0;
+  std::size_t first_home_index_ = 0;
   bool uses_all_homes_ = false;
   TimePoint attempt_time_;
 };
