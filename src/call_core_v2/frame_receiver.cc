@@ -171,7 +171,8 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
     if (std::ranges::any_of(calls_.get_calls(), is_of_group)) mark_feedback(std::nullopt, now);
     return;
   }
-  if (links_.find_snapshot(frame_link_) != nullptr) links_.get_monitor(frame_link_).record_overdue_frame(now);
+  if (links_.find_snapshot(frame_link_) != nullptr)
+    links_.get_monitor(frame_link_).record_overdue_frame(now);
   // Either end of the direct path may have failed, so the report leaves on its link and on another.
   // A relay reaches any link of the peer.
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);

@@ -136,7 +136,8 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
-  if (reachability.sample_send_time != proof_send_time_ && !health_.has_timeout()) poll_time_ = kNever;
+  if (reachability.sample_send_time != proof_send_time_ && !health_.has_timeout())
+    poll_time_ = kNever;
   proof_send_time_ = reachability.sample_send_time;
   if (std::exchange(proof_time_, reachability.sample_send_time) != proof_time_) {
     for (RelayStream& stream : streams_) {

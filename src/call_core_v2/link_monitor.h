@@ -134,12 +134,12 @@ class LinkMonitor {
   TimePoint move_time_ = kDistantPast;
   TimePoint proof_time_ = kDistantPast;  ///< The send time of the last answered proof.
   TimePoint mapping_check_time_ = kDistantPast;
-  /// From a timeout until a relay reaches the link at its bound address: when one is asked next, and
-  /// until when. Other packets also arrive after a NAT rebind, which leaves the bindings stale.
+  /// From a timeout until a relay reaches the link at its bound address: when one is asked next,
+  /// and until when. Other packets also arrive after a NAT rebind, which leaves the bindings stale.
   TimePoint poll_time_ = kNever;
   TimePoint poll_end_time_ = kDistantPast;
   TimePoint proof_send_time_ = kDistantPast;  ///< Of the last request that was answered.
-  TimePoint next_poll_time_ = kDistantPast;  ///< The earliest that the rate limit allows.
+  TimePoint next_poll_time_ = kDistantPast;   ///< The earliest that the rate limit allows.
 };
 
 }  // namespace roamlink::v2

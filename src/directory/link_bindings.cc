@@ -416,7 +416,8 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   if (state.is_proven())
     relay.routes.handle_answer(request->route_revision, response.covers_routes);
   // A relay that has lost its table gets the new one next, together with the certificate.
-  const bool starts_table = pool_.features != 0 && state.is_proven() && relay.routes.awaits_new_table();
+  const bool starts_table =
+      pool_.features != 0 && state.is_proven() && relay.routes.awaits_new_table();
   if ((needs_next_request(state) || has_old_routes) && !starts_table) start_request(slot, now);
 
   const bool has_new_mapping =

@@ -296,7 +296,9 @@ void RelayClient::handle_message(const RelayMessage& message, const Route& route
           [&](const CertificateResponse& response) {
             if (auto certificate = context_.verify_device_certificate(response.certificate)) {
               context_.raise_event(directory_event::CertificateFound{
-                  .certificate = std::move(*certificate), .is_bound = true, .relay = context_.get_pool_map().find_relay(route.remote)});
+                  .certificate = std::move(*certificate),
+                  .is_bound = true,
+                  .relay = context_.get_pool_map().find_relay(route.remote)});
             }
           },
           [&](const auto& /*request*/) { ++context_.get_drop_counters().malformed_count; }},

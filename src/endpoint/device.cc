@@ -163,8 +163,9 @@ bool Device::process_directory_events(TimePoint now) {
         gateway_.handle_beacon(event, now);
         handle_certificate(event.certificate, event.local_route, now);
         if (!event.is_bound) return;
-        update_connection(compute_device_id(event.certificate.name),
-                          [&](Connection& connection) { connection.record_peer_binding(event.relay, now); });
+        update_connection(compute_device_id(event.certificate.name), [&](Connection& connection) {
+          connection.record_peer_binding(event.relay, now);
+        });
       },
       [&](const PoolMapConfirmed&) {
         for (Connection* connection : connections_.list_connections()) {

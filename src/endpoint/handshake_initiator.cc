@@ -75,7 +75,8 @@ void HandshakeInitiator::send_initiation(TimePoint now) {
   for (const LocalLink* link : context_.links.get_links()) {
     if (is_gateway_link(link->get_id()) && !should_use_gateways()) continue;
     for (std::size_t index = 0; link->reaches_pool() && index < kHomeServerCount; ++index) {
-      if (!uses_all_homes_ && index != (first_home_index_ + attempt_count_) % kHomeServerCount) continue;
+      if (!uses_all_homes_ && index != (first_home_index_ + attempt_count_) % kHomeServerCount)
+        continue;
       context_.directory.send_to_device(link->get_id(), peer_, index, TrafficClass::kHandshake,
                                         initiation_, now);
     }

@@ -135,7 +135,9 @@ void HandshakeResponder::send_response(Entry& entry, const Route& route, TimePoi
     // The first response takes two homes, so that a dead one costs neither time nor the clock's
     // first round trip.
     if (entry.response_count == 1 && (LocalLinks::get_features() & kHopFeature) != 0) {
-      context_.directory.send_to_device(route.link, entry.peer, entry.home_order.at(entry.response_count++), TrafficClass::kHandshake, entry.response, now);
+      context_.directory.send_to_device(route.link, entry.peer,
+                                        entry.home_order.at(entry.response_count++),
+                                        TrafficClass::kHandshake, entry.response, now);
     }
   } else {
     context_.links.get_sink().send_datagram(route, TrafficClass::kHandshake, entry.response);
