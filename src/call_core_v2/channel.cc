@@ -40,7 +40,7 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   return implementation_->handle_packet(packet, now);
 }
 
-bool Channel::advance(TimePoint now) { return implementation_->advance(now); }
+bool Channel::advance(TimePoint now) { return implementation_->advance(/*ignores_packing=*/false, now); }
 
 TimePoint Channel::get_next_timeout() const { return implementation_->get_next_timeout(); }
 
@@ -72,11 +72,13 @@ void Channel::handle_link_update(LinkId id) {
 }
 
 void Channel::handle_link_removal(LinkId id) {
+  implementation_->is_review_due_ = true;
   implementation_->builder_.handle_link_removal(id);
   implementation_->paths_.handle_link_removal(id);
 }
 
 void Channel::handle_pool_map_change() {
+  implementation_->is_review_due_ = true;
   implementation_->paths_.handle_local_change(implementation_->advance_time_);
 }
 
@@ -86,24 +88,30 @@ void Channel::handle_clock_discontinuity(TimePoint now) {
                                    now);
   self.builder_.drop_expired_packets(kNever);
   self.liveness_.expedite_attempt();
+  self.is_review_due_ = true;
 }
 
 void Channel::add_hint(const SocketAddress& address, std::optional<LinkId> link) {
+  implementation_->is_review_due_ = true;
   implementation_->paths_.add_hint(address, link);
 }
 
 void Channel::set_peer_candidates(CandidateSet set, TimePoint now) {
+  implementation_->is_review_due_ = true;
   implementation_->paths_.set_peer_candidates(std::move(set), now);
 }
 
 bool Channel::admit_frame(CallState& call, CallRate::Context context, TimePoint now) {
-  if (!implementation_->sender_.admit_frame(call, context, now)) return false;
-  implementation_->talk_end_time_ = now + Implementation::kVoiceDuration;
-  return true;
+  Implementation& self = *implementation_;
+  const bool is_admitted = self.sender_.admit_frame(call, context, now);
+  self.is_review_due_ |= !self.has_frames(now) || (is_admitted && !self.is_talking(now));
+  self.submit_time_ = now;
+  if (is_admitted) self.talk_time_ = now;
+  return is_admitted;
 }
 
 void Channel::send_frames(TimePoint now) {
-  implementation_->send_frames(/*ignores_packing=*/true, now);
+  std::ignore = implementation_->advance(/*ignores_packing=*/true, now);
 }
 
 float Channel::get_share(TimePoint now) const { return implementation_->sender_.get_share(now); }
@@ -115,6 +123,7 @@ bool Channel::has_unacknowledged_calls() const {
 PeerChannel& Channel::get_file_channel() { return implementation_->files_; }
 
 void Channel::set_has_transfers(bool has_transfers) {
+  implementation_->is_review_due_ = true;
   implementation_->has_transfers_ = has_transfers;
 }
 
@@ -156,34 +165,23 @@ std::vector<PathStatus> Channel::get_path_statuses(TimePoint now) const {
   return implementation_->paths_.get_statuses(now);
 }
 
-bool Channel::has_timely_calls() const {
-  Implementation& self = *implementation_;
-  const std::optional<PathId> id = self.sender_.get_plan().primary;
-  const auto primary = id ? self.paths_.find_snapshot(*id, self.advance_time_) : std::nullopt;
-  return primary && std::ranges::any_of(self.calls_.get_calls(), [&](const CallState& call) {
-           return primary->base_delay + self.clock_.get_clock().get_peer_margin() <=
-                  call.entry.options.deadline;
-         });
-}
+bool Channel::has_timely_calls() const { return implementation_->has_timely_calls_; }
 
-bool Channel::lacks_timely_path(TimePoint now) const {
-  Implementation& self = *implementation_;
-  return !self.calls_.is_empty() && has_confirmed_path() &&
-         !self.has_timely_path(self.get_min_deadline(), now);
+bool Channel::lacks_timely_path(TimePoint /*now*/) const {
+  return has_confirmed_path() && !implementation_->has_timely_path_;
 }
 
 bool Channel::lacks_usable_path(TimePoint now) const {
   Implementation& self = *implementation_;
-  const auto& peer_links = self.paths_.get_peer_candidates().links;
-  if (std::ranges::count(peer_links, LinkKind::kMesh, &LinkCandidates::kind) == 0) return false;
-  return (self.is_talking(now) && lacks_timely_path(now)) ||
+  const bool is_unusable = (self.is_talking(now) && lacks_timely_path(now)) ||
          (self.has_transfers_ && has_confirmed_path() && !self.files_.has_file_path(now));
+  return is_unusable && std::ranges::count(self.paths_.get_peer_candidates().links, LinkKind::kMesh,
+                                           &LinkCandidates::kind) > 0;
 }
 
 bool Channel::has_lost_mesh_path(TimePoint now) const {
   Implementation& self = *implementation_;
-  if (has_confirmed_path() || !self.has_voice(now) ||
-      self.has_timely_path(self.get_min_deadline(), now))
+  if (has_confirmed_path() || !self.has_voice(now) || self.has_timely_path_)
     return false;
   return std::ranges::any_of(self.paths_.get_snapshots(now), [&](const v2::PathSnapshot& path) {
     return path.kind == v2::PathKind::kLocal && path.state >= v2::PathState::kSuspect &&

@@ -14,14 +14,16 @@ namespace roamlink {
 
 /// Composes the parts of one connection, and routes packets and timeouts to them. Channel calls
 /// the parts directly for everything else.
-class Channel::Implementation final : v2::FieldProvider {
+///
+/// A *review* advances the paths, selects among them and checks the peer. Most frames need none, so
+/// that their cost does not grow with the number of paths.
+class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
  public:
   Implementation(const CoreContext& context, DeviceId peer, CompletedHandshake handshake,
                  const Sessions& sessions, TimePoint now);
 
   [[nodiscard]] PacketResult handle_packet(const IncomingPacket& packet, TimePoint now);
-  void send_frames(bool ignores_packing, TimePoint now);
-  [[nodiscard]] bool advance(TimePoint now);
+  [[nodiscard]] bool advance(bool ignores_packing, TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
@@ -39,6 +41,13 @@ class Channel::Implementation final : v2::FieldProvider {
                   TimePoint now) override;
   void stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) override;
 
+  /// Makes the next advance a review.
+  void request_advance() override;
+
+  [[nodiscard]] bool needs_review(TimePoint now) const;
+  [[nodiscard]] TimePoint get_review_time() const;
+  void review_paths(TimePoint now);
+  void assess_delays(TimePoint now);
   void attach_challenge(PathId path, RealtimePayload& payload, TimePoint now);
   /// A silent connection applies the changes of the device's links only when it next runs.
   void apply_local_changes(TimePoint now);
@@ -47,28 +56,35 @@ class Channel::Implementation final : v2::FieldProvider {
   [[nodiscard]] v2::Liveness::Demand get_demand(TimePoint now) const;
   [[nodiscard]] std::optional<v2::Priority> get_check_priority(TimePoint now) const;
   [[nodiscard]] bool may_announce_candidates() const;
-  [[nodiscard]] bool is_talking(TimePoint now) const { return now < talk_end_time_; }
+  [[nodiscard]] bool is_talking(TimePoint now) const { return now - talk_time_ < kVoiceDuration; }
+  [[nodiscard]] bool has_frames(TimePoint now) const { return now - submit_time_ < kVoiceDuration; }
   [[nodiscard]] bool has_voice(TimePoint now) const;
   [[nodiscard]] bool is_connecting() const;
   [[nodiscard]] bool lacks_path(TimePoint now) const;
   [[nodiscard]] bool has_sessions() const { return has_transfers_ || !calls_.is_empty(); }
   /// Returns zero without calls.
   [[nodiscard]] Duration get_min_deadline() const;
-  /// Returns whether the base delay of a working path meets `deadline`.
-  [[nodiscard]] bool has_timely_path(Duration deadline, TimePoint now);
 
   const CoreContext& context_;
   const CallTable& calls_;
+  Owner& owner_;
   v2::LinkTable& links_;
   ConnectionId local_id_;
   ResetToken peer_reset_token_;
   std::uint32_t peer_serial_;
   bool has_transfers_ = false;
+  bool is_review_due_ = true;
+  /// Whether the primary meets the deadline of any call, and some path that of all calls.
+  bool has_timely_calls_ = false;
+  bool has_timely_path_ = false;
   CandidateChange local_change_ = CandidateChange::kNone;
   LinkMask updated_links_ = 0;
   /// The way back to the last challenge since the last advance, unless that came with a response.
   std::optional<PathId> reply_path_;
-  TimePoint talk_end_time_ = kDistantPast;
+  std::uint64_t link_signature_ = 0;  ///< At the last review.
+  TimePoint submit_time_ = kDistantPast;  ///< Of the last frame, also if it was refused.
+  TimePoint talk_time_ = kDistantPast;    ///< Of the last frame that was admitted.
+  TimePoint review_time_;
   TimePoint advance_time_;
   PacketProtector protector_;
   v2::PathSet paths_;

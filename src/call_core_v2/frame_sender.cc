@@ -123,12 +123,11 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   }
 }
 
-void FrameSender::send_frames(Duration peer_margin, bool ignores_packing, TimePoint now) {
-  expected_margin_ = peer_margin;
+void FrameSender::send_frames(bool ignores_packing, TimePoint now) {
   send_time_ = kNever;
-  sessions_.frames.drop_expired_frames(sessions_.calls, now);
-  update_plan(now);
   if (sessions_.frames.get_frames().empty()) return;
+  sessions_.frames.drop_expired_frames(sessions_.calls, now);
+  if (std::ranges::all_of(sessions_.frames.get_frames(), &PendingFrame::is_scheduled)) return;
   if (const std::optional<PathSnapshot> primary = find_primary(now)) {
     for (CallState& call : sessions_.calls.get_calls())
       send_call_frames(call, *primary, ignores_packing, now);
@@ -136,7 +135,8 @@ void FrameSender::send_frames(Duration peer_margin, bool ignores_packing, TimePo
   for (PendingFrame& frame : sessions_.frames.get_frames()) frame.is_new = false;
 }
 
-void FrameSender::update_plan(TimePoint now) {
+void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
+  expected_margin_ = peer_margin;
   const std::optional<PathId> previous = plan_.primary;
   plan_ = select_paths(paths_.get_snapshots(now), links_.get_snapshots(), get_connection_needs(now),
                        plan_, tuning_);

@@ -18,14 +18,16 @@ class FrameSender {
               PathSet& paths, PacketBuilder& builder);
 
   [[nodiscard]] bool admit_frame(CallState& call, CallRate::Context context, TimePoint now);
-  /// Updates the plan, also without frames, and sends the frames that are due. `peer_margin` is
-  /// what the peer is expected to subtract from deadlines. With `ignores_packing`, no frame waits.
-  void send_frames(Duration peer_margin, bool ignores_packing, TimePoint now);
+  /// Selects the paths. `peer_margin` is what the peer is expected to subtract from deadlines.
+  void update_plan(Duration peer_margin, TimePoint now);
+  /// Sends the frames that are due, by the last plan. With `ignores_packing`, no frame waits.
+  void send_frames(bool ignores_packing, TimePoint now);
   /// Precondition: `payload` has feedback.
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
   /// Returns the share for which `allocate_bitrate` gives the planned frame size of a stream of 20
   /// to 80 bytes.
   [[nodiscard]] float get_share(TimePoint now) const;
+  [[nodiscard]] std::optional<PathSnapshot> find_primary(TimePoint now) const;
   [[nodiscard]] const PathPlan& get_plan() const { return plan_; }
   [[nodiscard]] TimePoint get_next_timeout() const { return send_time_; }
 
@@ -41,13 +43,11 @@ class FrameSender {
   };
 
   [[nodiscard]] Stream& get_stream(CallId call);
-  [[nodiscard]] std::optional<PathSnapshot> find_primary(TimePoint now) const;
   [[nodiscard]] float get_share(const std::optional<PathSnapshot>& primary, TimePoint now) const;
   /// Returns the needs of the most demanding call.
   [[nodiscard]] StreamNeeds get_connection_needs(TimePoint now) const;
   [[nodiscard]] StreamNeeds get_call_needs(const CallState& call, std::size_t frame_size,
                                            TimePoint now) const;
-  void update_plan(TimePoint now);
   void send_call_frames(CallState& call, const PathSnapshot& primary, bool ignores_packing,
                         TimePoint now);
   /// Sends `frames` after `repeated_count` of the sent frames before them, if there are that many.

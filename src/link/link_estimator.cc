@@ -58,7 +58,8 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const Duration silence = now - voice_time_;
   if (silence > kMaxSampleAge) level_ = get_start_level(now);
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
-  if (level_ > kMaxShortageEntryLevel || !is_congested(now)) headroom_time_ = now;
+  if (level_ > kMaxShortageEntryLevel || !is_congested(now) || silence > kMaxSampleAge)
+    headroom_time_ = now;
 
   const bool is_spike = queue_.add_sample(sample.send_time, sample.extra_delay, now);
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "link/link_estimator.h"
+
+namespace roamlink::v2 {
+
+/// Estimates the queue of a direct path from the peer's feedback on its voice.
+///
+/// A queue grows packet by packet. A delay that rises at once and then stays constant is a longer
+/// route, as when a mesh adds a hop, and counts as base delay until it falls.
+class DirectMeter {
+ public:
+  /// The packet of `send_time` arrived `age` before the peer's `timestamp`, whose packet arrived
+  /// here at `feedback_time`.
+  void add_sample(TimePoint send_time, std::uint32_t timestamp, Duration age,
+                  TimePoint feedback_time);
+  void record_delivery(bool has_arrived, TimePoint now) {
+    estimator_.record_delivery(1, has_arrived ? 1 : 0, now);
+  }
+  /// Starts at the lowest level, because other devices may be moving to the same medium.
+  void restart_level(TimePoint now);
+
+  [[nodiscard]] LinkLimit get_limit(TimePoint now) const { return estimator_.get_limit(now); }
+  /// Returns by how much the route is longer than at its fastest.
+  [[nodiscard]] Duration get_route_delay() const { return route_delay_; }
+  /// Returns whether the path has had a shortage since it was last found without a queue.
+  [[nodiscard]] bool has_shortage() const { return has_shortage_; }
+
+ private:
+  /// A delay that began with a step.
+  struct Plateau {
+    TimePoint start_time;
+    Duration delay{};
+  };
+
+  /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue
+  /// is learned a round trip late.
+  static constexpr LinkEstimator::Rules kRules{.max_congestion_duration = 2s,
+                                               .shortage_entry_delay = 600ms};
+
+  void detect_route_change(TimePoint send_time, Duration delay);
+
+  TransitBaseline baseline_;
+  LinkEstimator estimator_{kRules};
+  std::int64_t clock_offset_ = 0;  ///< Of the peer's timestamps, in ticks.
+  Duration route_delay_{};
+  Duration last_delay_{};  ///< Above the baseline.
+  std::optional<Plateau> plateau_;
+  bool has_shortage_ = false;
+};
+
+}  // namespace roamlink::v2
