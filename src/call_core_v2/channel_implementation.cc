@@ -10,21 +10,48 @@ namespace roamlink {
 using v2::DueField;
 using v2::Priority;
 
+namespace {
+
+// While frames are sent, reviews are at most this far apart.
+constexpr Duration kReviewInterval = 90ms;
+// After the last frame, a review starts the checks that follow a talkspurt.
+constexpr Duration kFinalReviewDelay = 65ms;
+
+/// Returns a value that changes with everything about the links that the plan must follow at once.
+std::uint64_t compute_signature(std::span<const v2::LinkSnapshot> links) {
+  std::uint64_t signature = 0;
+  for (const v2::LinkSnapshot& link : links) {
+    signature = std::rotl(signature, 7) ^ (to_underlying(link.id) << 3 |
+                                           to_underlying(link.state) << 1 | (link.takes_copies ? 1 : 0));
+  }
+  return signature;
+}
+
+bool has_only_frames(const RealtimePayload& payload) {
+  return !payload.frames.empty() && !payload.challenge && payload.responses.empty() &&
+         !payload.feedback && !payload.acknowledgement && payload.call_list.empty() &&
+         payload.candidate_set.empty() && payload.clock_epoch == 0;
+}
+
+}  // namespace
+
 Channel::Implementation::Implementation(const CoreContext& context, DeviceId peer,
                                         CompletedHandshake handshake, const Sessions& sessions,
                                         TimePoint now)
     : context_(context),
       calls_(sessions.calls),
+      owner_(sessions.owner),
       links_(v2::get_link_table(context.links)),
       local_id_(handshake.local_id),
       peer_reset_token_(handshake.peer_reset_token),
       peer_serial_(handshake.peer_certificate.serial),
+      review_time_(now),
       advance_time_(now),
       protector_(std::move(handshake.protector)),
-      paths_(context, links_, peer, sessions.owner, now),
+      paths_(context, links_, peer, *this, now),
       clock_(context, peer, paths_, handshake, now),
       state_(context, sessions.calls, paths_, handshake),
-      builder_(context, sessions, links_, peer, paths_, protector_, *this),
+      builder_(context, {sessions.peer_name, sessions.calls, sessions.frames, sessions.events, *this}, links_, peer, paths_, protector_, *this),
       liveness_(context, peer, paths_, builder_, now),
       sender_(context, sessions, links_, paths_, builder_),
       receiver_(context, sessions, links_, paths_, builder_, clock_.get_clock()),
@@ -37,6 +64,7 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
 
 void Channel::Implementation::apply_local_changes(TimePoint now) {
   const CandidateChange change = std::exchange(local_change_, CandidateChange::kNone);
+  is_review_due_ |= change != CandidateChange::kNone || updated_links_ != 0;
   if (change >= CandidateChange::kReturn || updated_links_ != 0) liveness_.expedite_attempt();
   for (; updated_links_ != 0; updated_links_ &= updated_links_ - 1)
     paths_.handle_link_update(static_cast<LinkId>(std::countr_zero(updated_links_)));
@@ -58,6 +86,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   const std::optional<PeerTime> send_time = clock_.handle_payload(packet, *payload, now);
   if (!send_time) return PacketResult::kAccepted;
 
+  is_review_due_ |= !has_only_frames(*payload);
   state_.handle_state(std::move(*state), now);
   if (payload->acknowledgement) state_.handle_acknowledgement(*payload->acknowledgement);
   if (payload->refuses_frame_packets) builder_.set_allows_frame_packets(false);
@@ -144,11 +173,18 @@ Duration Channel::Implementation::get_min_deadline() const {
   return deadline;
 }
 
-bool Channel::Implementation::has_timely_path(Duration deadline, TimePoint now) {
-  const Duration max_delay = deadline - clock_.get_clock().get_peer_margin();
-  return std::ranges::any_of(paths_.get_snapshots(now), [&](const v2::PathSnapshot& path) {
+void Channel::Implementation::assess_delays(TimePoint now) {
+  const Duration margin = clock_.get_clock().get_peer_margin();
+  const Duration max_delay = get_min_deadline() - margin;
+  const auto is_timely = [max_delay](const v2::PathSnapshot& path) {
     return is_working(path) && path.base_delay <= max_delay;
+  };
+  const std::optional<v2::PathSnapshot> primary = sender_.find_primary(now);
+  has_timely_calls_ = primary && std::ranges::any_of(calls_.get_calls(), [&](const CallState& call) {
+    return primary->base_delay + margin <= call.entry.options.deadline;
   });
+  has_timely_path_ = calls_.is_empty() || (primary && is_timely(*primary)) ||
+                     std::ranges::any_of(paths_.get_snapshots(now), is_timely);
 }
 
 bool Channel::Implementation::may_announce_candidates() const {
@@ -177,15 +213,14 @@ bool Channel::Implementation::lacks_path(TimePoint now) const {
     return link.state == v2::LinkState::kDown;
   };
   // A link is down if no relay answers on it, and a direct path may still work.
-  if (!is_talking(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
-  const std::optional<PathId> primary = sender_.get_plan().primary;
-  const auto path = primary ? paths_.find_snapshot(*primary, now) : std::nullopt;
+  if (!has_frames(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
+  const std::optional<v2::PathSnapshot> path = sender_.find_primary(now);
   return !path || !is_working(*path);
 }
 
 v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
   return {.has_sessions = has_sessions(),
-          .needs_path = is_talking(now) || is_connecting(),
+          .needs_path = has_frames(now) || is_connecting(),
           .lacks_path = lacks_path(now),
           .check = get_check_priority(now),
           .reply_path = reply_path_};
@@ -201,9 +236,29 @@ void Channel::Implementation::mark_due_checks(TimePoint now) {
   }
 }
 
-void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
-  apply_local_changes(now);
-  if (state_.update_call_list(now)) liveness_.expedite_attempt();
+void Channel::Implementation::request_advance() {
+  is_review_due_ = true;
+  owner_.request_advance();
+}
+
+bool Channel::Implementation::needs_review(TimePoint now) const {
+  if (is_review_due_ || has_transfers_ || now >= get_review_time()) return true;
+  if (receiver_.needs_check() && !liveness_.has_check()) return true;
+  return submit_time_ > review_time_ &&
+         (now - review_time_ >= kReviewInterval || !liveness_.has_confirmed_path() ||
+          link_signature_ != compute_signature(links_.get_snapshots()));
+}
+
+TimePoint Channel::Implementation::get_review_time() const {
+  const TimePoint pause_time = submit_time_ + kFinalReviewDelay;
+  const TimePoint silence_time = submit_time_ + kVoiceDuration;
+  return std::min({paths_.get_next_timeout(), liveness_.get_next_timeout(),
+                   pause_time > review_time_ ? pause_time : silence_time > review_time_ ? silence_time : kNever});
+}
+
+void Channel::Implementation::review_paths(TimePoint now) {
+  review_time_ = now;
+  link_signature_ = compute_signature(links_.get_snapshots());
   const v2::Activity activity = is_talking(now)  ? v2::Activity::kTalking
                                 : has_transfers_ ? v2::Activity::kTransferring
                                 : has_sessions() ? v2::Activity::kSilent
@@ -211,24 +266,31 @@ void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
   paths_.set_activity(activity, get_min_deadline(), now);
   paths_.set_prefers_fan_out(calls_.prefers_fan_out(now));
   paths_.advance(now);
-  builder_.drop_expired_packets(now);
-  sender_.send_frames(clock_.get_clock().get_peer_margin(), ignores_packing, now);
-}
-
-bool Channel::Implementation::advance(TimePoint now) {
-  advance_time_ = now;
-  send_frames(/*ignores_packing=*/false, now);
-  receiver_.advance(now);
+  sender_.update_plan(clock_.get_clock().get_peer_margin(), now);
+  assess_delays(now);
   liveness_.advance(get_demand(now), now);
   reply_path_.reset();
-  mark_due_checks(now);
+}
+
+bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
+  advance_time_ = now;
+  apply_local_changes(now);
+  if (state_.update_call_list(now)) {
+    liveness_.expedite_attempt();
+    is_review_due_ = true;
+  }
+  receiver_.advance(now);
+  builder_.drop_expired_packets(now);
+  const bool is_reviewed = needs_review(now);
+  if (is_reviewed) review_paths(now);
+  sender_.send_frames(ignores_packing, now);
+  if (is_reviewed) mark_due_checks(now);
+  is_review_due_ = false;
   return has_transfers_ && files_.poll_path_change(now);
 }
 
 TimePoint Channel::Implementation::get_next_timeout() const {
-  return std::min({paths_.get_next_timeout(), sender_.get_next_timeout(),
-                   receiver_.get_next_timeout(), liveness_.get_next_timeout(),
-                   is_talking(advance_time_) ? talk_end_time_ : kNever});
+  return std::min({get_review_time(), sender_.get_next_timeout(), receiver_.get_next_timeout()});
 }
 
 }  // namespace roamlink
