@@ -40,7 +40,9 @@ Channel::PacketResult Channel::handle_packet(const IncomingPacket& packet, TimeP
   return implementation_->handle_packet(packet, now);
 }
 
-bool Channel::advance(TimePoint now) { return implementation_->advance(/*ignores_packing=*/false, now); }
+bool Channel::advance(TimePoint now) {
+  return implementation_->advance(/*ignores_packing=*/false, now);
+}
 
 TimePoint Channel::get_next_timeout() const { return implementation_->get_next_timeout(); }
 
@@ -49,8 +51,8 @@ void Channel::send_close(TimePoint now) {
   absl::InlinedVector<PathId, kMaxCloseCopyCount> paths;
   if (const std::optional<PathId> path = self.paths_.find_control_path(now)) paths.push_back(*path);
   for (const v2::PathSnapshot& path : self.paths_.get_snapshots(now)) {
-    if (paths.size() < kMaxCloseCopyCount && Implementation::is_working(path) &&
-        std::ranges::count(paths, path.id) == 0)
+    if (paths.size() < kMaxCloseCopyCount && path.may_send_media &&
+        path.state < v2::PathState::kSuspect && std::ranges::count(paths, path.id) == 0)
       paths.push_back(path.id);
   }
   for (const PathId path : paths) self.builder_.send_close(path, now);
@@ -173,16 +175,16 @@ bool Channel::lacks_timely_path(TimePoint /*now*/) const {
 
 bool Channel::lacks_usable_path(TimePoint now) const {
   Implementation& self = *implementation_;
-  const bool is_unusable = (self.is_talking(now) && lacks_timely_path(now)) ||
-         (self.has_transfers_ && has_confirmed_path() && !self.files_.has_file_path(now));
+  const bool is_unusable =
+      (self.is_talking(now) && lacks_timely_path(now)) ||
+      (self.has_transfers_ && has_confirmed_path() && !self.files_.has_file_path(now));
   return is_unusable && std::ranges::count(self.paths_.get_peer_candidates().links, LinkKind::kMesh,
                                            &LinkCandidates::kind) > 0;
 }
 
 bool Channel::has_lost_mesh_path(TimePoint now) const {
   Implementation& self = *implementation_;
-  if (has_confirmed_path() || !self.has_voice(now) || self.has_timely_path_)
-    return false;
+  if (has_confirmed_path() || !self.has_voice(now) || self.has_timely_path_) return false;
   return std::ranges::any_of(self.paths_.get_snapshots(now), [&](const v2::PathSnapshot& path) {
     return path.kind == v2::PathKind::kLocal && path.state >= v2::PathState::kSuspect &&
            path.answer_time != kDistantPast &&

@@ -21,8 +21,9 @@ constexpr Duration kFinalReviewDelay = 65ms;
 std::uint64_t compute_signature(std::span<const v2::LinkSnapshot> links) {
   std::uint64_t signature = 0;
   for (const v2::LinkSnapshot& link : links) {
-    signature = std::rotl(signature, 7) ^ (to_underlying(link.id) << 3 |
-                                           to_underlying(link.state) << 1 | (link.takes_copies ? 1 : 0));
+    signature =
+        std::rotl(signature, 7) ^ (to_underlying(link.id) << 3 | to_underlying(link.state) << 1 |
+                                   (link.takes_copies ? 1 : 0));
   }
   return signature;
 }
@@ -51,7 +52,9 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
       paths_(context, links_, peer, *this, now),
       clock_(context, peer, paths_, handshake, now),
       state_(context, sessions.calls, paths_, handshake),
-      builder_(context, {sessions.peer_name, sessions.calls, sessions.frames, sessions.events, *this}, links_, peer, paths_, protector_, *this),
+      builder_(context,
+               {sessions.peer_name, sessions.calls, sessions.frames, sessions.events, *this},
+               links_, peer, paths_, protector_, *this),
       liveness_(context, peer, paths_, builder_, now),
       sender_(context, sessions, links_, paths_, builder_),
       receiver_(context, sessions, links_, paths_, builder_, clock_.get_clock()),
@@ -180,9 +183,10 @@ void Channel::Implementation::assess_delays(TimePoint now) {
     return is_working(path) && path.base_delay <= max_delay;
   };
   const std::optional<v2::PathSnapshot> primary = sender_.find_primary(now);
-  has_timely_calls_ = primary && std::ranges::any_of(calls_.get_calls(), [&](const CallState& call) {
-    return primary->base_delay + margin <= call.entry.options.deadline;
-  });
+  has_timely_calls_ =
+      primary && std::ranges::any_of(calls_.get_calls(), [&](const CallState& call) {
+        return primary->base_delay + margin <= call.entry.options.deadline;
+      });
   has_timely_path_ = calls_.is_empty() || (primary && is_timely(*primary)) ||
                      std::ranges::any_of(paths_.get_snapshots(now), is_timely);
 }
@@ -253,7 +257,9 @@ TimePoint Channel::Implementation::get_review_time() const {
   const TimePoint pause_time = submit_time_ + kFinalReviewDelay;
   const TimePoint silence_time = submit_time_ + kVoiceDuration;
   return std::min({paths_.get_next_timeout(), liveness_.get_next_timeout(),
-                   pause_time > review_time_ ? pause_time : silence_time > review_time_ ? silence_time : kNever});
+                   pause_time > review_time_     ? pause_time
+                   : silence_time > review_time_ ? silence_time
+                                                 : kNever});
 }
 
 void Channel::Implementation::review_paths(TimePoint now) {

@@ -31,7 +31,7 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
 
   /// Returns whether `path` allows media, and nothing suggests that it has failed.
   [[nodiscard]] static bool is_working(const v2::PathSnapshot& path) {
-    return path.may_send_media && path.state < v2::PathState::kSuspect;
+    return path.may_send_media && !path.is_speculative && path.state < v2::PathState::kSuspect;
   }
 
   /// A connection has voice for this long after a frame.
@@ -81,7 +81,7 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
   LinkMask updated_links_ = 0;
   /// The way back to the last challenge since the last advance, unless that came with a response.
   std::optional<PathId> reply_path_;
-  std::uint64_t link_signature_ = 0;  ///< At the last review.
+  std::uint64_t link_signature_ = 0;      ///< At the last review.
   TimePoint submit_time_ = kDistantPast;  ///< Of the last frame, also if it was refused.
   TimePoint talk_time_ = kDistantPast;    ///< Of the last frame that was admitted.
   TimePoint review_time_;

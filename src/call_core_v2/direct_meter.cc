@@ -48,6 +48,9 @@ void DirectMeter::detect_route_change(TimePoint send_time, Duration delay) {
   }
 }
 
-void DirectMeter::restart_level(TimePoint now) { estimator_.restart_level(now); }
+void DirectMeter::restart_level(TimePoint now) {
+  estimator_.restart_level(now);
+  estimator_.record_spike(now);
+}
 
 }  // namespace roamlink::v2

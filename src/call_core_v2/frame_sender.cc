@@ -14,6 +14,8 @@ constexpr std::size_t kTypicalMinFrameSize = 20;
 constexpr std::size_t kTypicalMaxFrameSize = 80;
 // A listener of relayed frames reports once a second.
 constexpr Duration kMaxFeedbackAge = 2500ms;
+// Frames do not move between direct paths for their delay alone more often than this.
+constexpr Duration kMinMoveInterval = 60s;
 // Hop headers announce the next packet in these units. The cadence is measured to about a tenth.
 constexpr Duration kIntervalUnit = 20ms;
 constexpr Duration kCadenceTolerance = kIntervalUnit / 10;
@@ -60,9 +62,16 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   const std::optional<PathSnapshot> primary = find_primary(now);
   call.rate.report_bitrate(context, get_share(primary, now));
   Stream& stream = get_stream(call.id);
-  if (primary && std::exchange(stream.link, primary->link) != primary->link)
-    stream.admission.end_refusal();
-  const float level = primary && tuning_.refuses_talkspurts ? primary->level : 0;
+  float level = 0;
+  if (primary && tuning_.refuses_talkspurts) {
+    const std::pair conditions(primary->link, context.options.deadline);
+    if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
+    // Few devices share a LAN or mesh, so a call yields there only if its frames would be late.
+    const bool tolerates_queue =
+        primary->kind == PathKind::kLocal && context.options.priority != CallPriority::kLow &&
+        primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
+    level = tolerates_queue ? 0 : primary->level;
+  }
   if (!stream.admission.admit_frame(level, context.options.priority, context.random, now))
     return false;
   call.rate.end_refusal();
@@ -87,7 +96,9 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   for (const CallState& call : sessions_.calls.get_calls()) {
     needs.deadline = std::min(needs.deadline, call.entry.options.deadline);
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
+    needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
+  needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
@@ -135,12 +146,21 @@ void FrameSender::send_frames(bool ignores_packing, TimePoint now) {
   for (PendingFrame& frame : sessions_.frames.get_frames()) frame.is_new = false;
 }
 
+void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint now) {
+  paths_.set_primary(plan_.primary);
+  if (!previous || !plan_.primary || sessions_.frames.get_frames().empty()) return;
+  const std::optional<PathSnapshot> path = paths_.find_snapshot(*previous, now);
+  if (path && path->kind == PathKind::kRelayed) return;
+  move_time_ = now;
+  if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);
+}
+
 void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   expected_margin_ = peer_margin;
   const std::optional<PathId> previous = plan_.primary;
   plan_ = select_paths(paths_.get_snapshots(now), links_.get_snapshots(), get_connection_needs(now),
                        plan_, tuning_);
-  if (plan_.primary != previous) paths_.set_primary(plan_.primary);
+  if (plan_.primary != previous) handle_new_primary(previous, now);
   if (!plan_.needs_retransmission || sessions_.frames.get_frames().empty()) return;
 
   const auto retransmit = [&](PathId id) {

@@ -39,7 +39,8 @@ class FrameSender {
     CallId call{};
     Admission admission;
     PacketHistory history;
-    std::optional<LinkId> link;  ///< Of the primary at the last frame.
+    /// The link of the primary and the deadline at the last frame. A change ends a refusal.
+    std::pair<LinkId, Duration> conditions;
   };
 
   [[nodiscard]] Stream& get_stream(CallId call);
@@ -48,6 +49,7 @@ class FrameSender {
   [[nodiscard]] StreamNeeds get_connection_needs(TimePoint now) const;
   [[nodiscard]] StreamNeeds get_call_needs(const CallState& call, std::size_t frame_size,
                                            TimePoint now) const;
+  void handle_new_primary(std::optional<PathId> previous, TimePoint now);
   void send_call_frames(CallState& call, const PathSnapshot& primary, bool ignores_packing,
                         TimePoint now);
   /// Sends `frames` after `repeated_count` of the sent frames before them, if there are that many.
@@ -63,7 +65,8 @@ class FrameSender {
   PacketBuilder& builder_;
   std::vector<Stream> streams_;
   PathPlan plan_;
-  TimePoint send_time_ = kNever;  ///< Of the next incomplete packet.
+  TimePoint send_time_ = kNever;        ///< Of the next incomplete packet.
+  TimePoint move_time_ = kDistantPast;  ///< When frames last left a direct path.
   Duration expected_margin_{};
   Duration reported_margin_{};
   std::optional<Duration> reported_slack_;

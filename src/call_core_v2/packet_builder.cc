@@ -328,9 +328,9 @@ void PacketBuilder::announce_call(RealtimePayload& payload, const PathSnapshot& 
   payload.call_list = announcement.call_list;
 }
 
-ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& call,
-                                    const PathSnapshot& path, bool requests_feedback,
-                                    DatagramBuffer& buffer, TimePoint now) {
+ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallback_count,
+                                    const CallState& call, const PathSnapshot& path,
+                                    bool requests_feedback, DatagramBuffer& buffer, TimePoint now) {
   RealtimePayload payload{
       .requests_feedback = requests_feedback,
       .precedes_pair = packet.next_interval > call.send_cadence.get_interval() * 3 / 2};
@@ -338,11 +338,11 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& 
     const std::uint64_t index = frame.sequence - packet.first_sequence;
     if (frame.call != packet.call || index >= packet.frame_count) continue;
     payload.frames.push_back(
-        make_voice_frame(frame, call.entry.number, index < packet.repeated_count, now));
+        make_voice_frame(frame, call.entry.number, index < fallback_count, now));
     payload.has_full_sequences |= call.rate.needs_full_sequence(frame.sequence);
   }
   if (payload.frames.empty()) return {};
-  if (!call.is_accepted) announce_call(payload, path, now);
+  if (!call.is_accepted || call.has_unacknowledged_deadline) announce_call(payload, path, now);
   provider_.stamp_payload(path.link, payload, now);
   if (takes_fan_out(call, path)) {
     if (!fan_out_) fan_out_ = std::make_unique<FanOutRoute>();
@@ -351,8 +351,8 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& 
         links_.get_group_sender().seal_packet(*call.member, payload, protector_, buffer);
     if (!packet.empty()) return packet;
   }
-  const bool has_only_frames =
-      payload.clock_epoch == 0 && payload.clock_report.empty() && !payload.refuses_frame_packets;
+  const bool has_only_frames = payload.call_list.empty() && payload.clock_epoch == 0 &&
+                               payload.clock_report.empty() && !payload.refuses_frame_packets;
   if (path.kind == PathKind::kRelayed && allows_frame_packets_ && call.is_accepted &&
       has_only_frames && fits_frame_packet(payload)) {
     return seal_frame_packet(payload, protector_, buffer);
@@ -378,14 +378,19 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
                   .is_emergency = is_emergency,
                   .allows_long_timeout = call->entry.options.deadline > kDefaultFrameDeadline},
       .fields = {paths_.needs_report(path.id, is_primary, now), packet.next_interval}};
+  paths_.set_has_long_deadline(media.options.allows_long_timeout);
   DatagramBuffer buffer;
   if (path.kind != PathKind::kRelayed) {
-    media.packet = seal_frames(packet, *call, path, media.fields.requests_report, buffer, now);
+    // The copy of a frame that is likely to arrive takes the smaller encoding.
+    const bool is_fallback =
+        has_direct_primary && context_.tuning.redundancy_mode == RedundancyMode::kAdaptive;
+    media.packet = seal_frames(packet, is_fallback ? packet.frame_count : packet.repeated_count,
+                               *call, path, media.fields.requests_report, buffer, now);
     media.realtime_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
   } else {
     if (packet.relayed_bytes.empty()) {
-      const ByteView bytes =
-          seal_frames(packet, *call, path, /*requests_feedback=*/false, buffer, now);
+      const ByteView bytes = seal_frames(packet, packet.repeated_count, *call, path,
+                                         /*requests_feedback=*/false, buffer, now);
       packet.relayed_bytes.assign(bytes.begin(), bytes.end());
       packet.relayed_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
     }

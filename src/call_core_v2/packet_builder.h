@@ -154,9 +154,10 @@ class PacketBuilder final : public PacketSource {
                                       TimePoint now);
   /// Adds the call list to the frames of `payload`, or sends it before them if it does not fit.
   void announce_call(RealtimePayload& payload, const PathSnapshot& path, TimePoint now);
-  [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, const CallState& call,
-                                     const PathSnapshot& path, bool requests_feedback,
-                                     DatagramBuffer& buffer, TimePoint now);
+  /// The first `fallback_count` frames take their fallback payload, if they have one.
+  [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, std::size_t fallback_count,
+                                     const CallState& call, const PathSnapshot& path,
+                                     bool requests_feedback, DatagramBuffer& buffer, TimePoint now);
   /// `primary` is null for a retransmission.
   bool send_voice_packet(VoicePacket& packet, const PathSnapshot& path, const PathSnapshot* primary,
                          TimePoint now);

@@ -6,10 +6,10 @@
 #include <variant>
 
 #include "call_core/pair_rules.h"
+#include "call_core_v2/direct_meter.h"
 #include "call_core_v2/path_types.h"
 #include "call_core_v2/relay_flow.h"
 #include "call_core_v2/unanswered_media.h"
-#include "link/link_estimator.h"
 
 namespace roamlink::v2 {
 
@@ -35,12 +35,7 @@ struct PathTraffic {
   RelayFlow::Packet next_packet;  ///< As `PathSet::prepare_flow` has described it.
 
   // Of a direct path.
-  struct Meter {
-    TransitBaseline baseline;
-    LinkEstimator estimator;
-    std::int64_t clock_offset = 0;  ///< Of the peer's timestamps, in ticks.
-  };
-  std::unique_ptr<Meter> meter;
+  std::unique_ptr<DirectMeter> meter;
   TimePoint unanswered_request_time = kNever;  ///< The oldest that no feedback has followed.
 };
 

@@ -39,7 +39,7 @@ Duration get_pool_delay(const LinkCandidates* link) {
 }
 
 LinkLimit get_path_limit(const Path& path, TimePoint now) {
-  if (path.traffic && path.traffic->meter) return path.traffic->meter->estimator.get_limit(now);
+  if (path.traffic && path.traffic->meter) return path.traffic->meter->get_limit(now);
   return {.level = 1};
 }
 
@@ -188,7 +188,7 @@ PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint 
           .remote = {path.is_relayed() ? CandidateKind::kRelay : direct_kind, address,
                      remote != nullptr ? remote->kind : local.config.kind},
           .role = is_active ? PathRole::kActive : other_role,
-          .has_lease = may_send_media(path, now),
+          .has_lease = may_send_media(path, now) && !snapshot.is_speculative,
           .rtt = 2 * snapshot.base_delay + snapshot.queue_delay,
           .loss_ratio = snapshot.loss_ratio,
           .packet_count = path.packet_count,
@@ -200,6 +200,8 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
     return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
            get_listener_delay(path.get_relay());
   }
+  if (path.traffic && path.traffic->meter)
+    return path.base_rtt / 2 + path.traffic->meter->get_route_delay();
   if (path.base_rtt != Duration{}) return path.base_rtt / 2;
   return get_pool_delay(&context_.links.find_link(path.link)->candidates) +
          get_pool_delay(table_.find_remote_link(path));
@@ -250,12 +252,16 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
     snapshot.is_contended = is_contended(now);
   }
   if (path.is_relayed()) {
+    snapshot.is_speculative =
+        local.candidates.pool_delay == Duration{} && path.answer_time == kDistantPast;
     snapshot.level = std::min(snapshot.level, peer.level);
     snapshot.queue_delay += peer.queue_delay;
     // The listener does not report its jitter, which is assumed to be the same.
     snapshot.jitter *= 2;
   } else {
     apply_limit(get_path_limit(path, now), snapshot);
+    snapshot.has_shortage =
+        path.traffic && path.traffic->meter && path.traffic->meter->has_shortage();
   }
 
   const std::optional<SocketAddress> address = find_address(path);

@@ -39,8 +39,7 @@ void record_rtt(Path& path, Duration rtt, bool restarts) {
 void record_fate(Path& path, bool has_arrived, TimePoint now) {
   ++path.packet_count;
   if (!has_arrived) ++path.lost_packet_count;
-  if (path.traffic && path.traffic->meter)
-    path.traffic->meter->estimator.record_delivery(1, has_arrived ? 1 : 0, now);
+  if (path.traffic && path.traffic->meter) path.traffic->meter->record_delivery(has_arrived, now);
 }
 
 /// Returns a key by which paths are chosen for packets without media. The least is the best.
@@ -92,6 +91,15 @@ void PathSet::set_activity(Activity activity, Duration min_deadline, TimePoint n
   }
   demand_.activity = activity;
   demand_.min_deadline = min_deadline;
+}
+
+void PathSet::restart_level(PathId id, TimePoint now) {
+  Path* path = table_.find_path(id);
+  if (path == nullptr || path->is_relayed()) return;
+  PathTraffic& traffic = ensure_traffic(*path);
+  traffic.send_time = now;
+  if (!traffic.meter) traffic.meter = std::make_unique<DirectMeter>();
+  traffic.meter->restart_level(now);
 }
 
 void PathSet::set_primary(std::optional<PathId> path) {
@@ -179,7 +187,7 @@ std::optional<PathId> PathSet::handle_payload(const IncomingPacket& packet,
                       .id;
   }
   for (const ChallengeResponse& response : payload.responses) handle_response(response, now);
-  if (payload.feedback) handle_feedback(payload, now);
+  if (payload.feedback) handle_feedback(payload, direct_path, now);
   if (payload.requests_challenge && !packet.source) trigger_challenges(payload.sender_link, now);
   if (!direct_path) return find_reply_path(packet.link, now);
 
@@ -243,32 +251,19 @@ void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
 }
 
 void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
-                                    std::uint32_t timestamp, TimePoint now) {
+                                    std::uint32_t timestamp, bool is_round_trip, TimePoint now) {
   record_fate(path, /*has_arrived=*/true, now);
   record_delivery(path, entry.send_time, now);
   if (!entry.age || !path.traffic || !path.traffic->meter) return;
   const TimePoint arrival_time = context_.input_clock.get_arrival_time(now);
   // The age is rounded down, so this is an upper bound.
-  record_rtt(path, arrival_time - entry.send_time - *entry.age, /*restarts=*/false);
-  PathTraffic::Meter& meter = *path.traffic->meter;
-  // The baseline removes the offset between the clocks, so only its continuity matters.
-  const std::int64_t local_ticks =
-      std::chrono::duration_cast<TimestampTicks>(now.time_since_epoch()).count();
-  meter.clock_offset = expand_truncated(timestamp - static_cast<std::uint64_t>(local_ticks),
-                                        kTimestampBits, meter.clock_offset);
-  const TimePoint peer_time(Duration(TimestampTicks(local_ticks + meter.clock_offset)));
-  const Duration transit_time = peer_time - *entry.age - entry.send_time;
-  Duration extra_delay = meter.baseline.add_sample(transit_time, {}, now);
-  // A step of either clock looks like a queue, but does not lengthen a round trip.
-  if (const Duration max_delay = path.latest_rtt - path.base_rtt;
-      extra_delay > max_delay + kStepTolerance) {
-    meter.baseline.restart_baseline();
-    extra_delay = meter.baseline.add_sample(transit_time, max_delay, now);
-  }
-  meter.estimator.add_sample({entry.send_time, arrival_time - *entry.age, extra_delay, true});
+  if (is_round_trip)
+    record_rtt(path, arrival_time - entry.send_time - *entry.age, /*restarts=*/false);
+  path.traffic->meter->add_sample(entry.send_time, timestamp, *entry.age, arrival_time);
 }
 
-void PathSet::handle_feedback(const RealtimePayload& payload, TimePoint now) {
+void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
+                              TimePoint now) {
   const Feedback& feedback = *payload.feedback;
   if (feedback.link_status) metrics_.set_peer_status(feedback.link_status->downlink, now);
   const std::span<PacketLog::Entry> entries = packets_.apply_feedback(feedback);
@@ -277,7 +272,7 @@ void PathSet::handle_feedback(const RealtimePayload& payload, TimePoint now) {
     answer_time_ = now;
     Path* path = table_.find_path(entry.path);
     if (path != nullptr && !path->is_relayed() && !entry.is_copied)
-      record_direct_arrival(*path, entry, payload.timestamp, now);
+      record_direct_arrival(*path, entry, payload.timestamp, path->id == arrival_path, now);
   }
   for (PacketLog::Entry& entry : entries) {
     Path* path = table_.find_path(entry.path);
@@ -380,7 +375,7 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
   PathTraffic& traffic = *path.traffic;
   traffic.media_time = now;
   if (is_voice) traffic.voice_time = now;
-  const bool allows_long_timeout = !is_voice || demand_.min_deadline > kDefaultFrameDeadline;
+  const bool allows_long_timeout = !is_voice || has_long_deadline_;
   for (Path& other : table_.get_paths()) {
     const bool has_other_link =
         path.remote_link && other.remote_link && other.remote_link != path.remote_link;
@@ -393,7 +388,7 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
       ledger_.record_media(link.id, path.far_end, now);
     return;
   }
-  if (is_voice && !traffic.meter) traffic.meter = std::make_unique<PathTraffic::Meter>();
+  if (is_voice && !traffic.meter) traffic.meter = std::make_unique<DirectMeter>();
   if (path.remote_link) ledger_.record_media(*path.remote_link, path.far_end, now);
 }
 
@@ -420,8 +415,11 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   } else if (realtime_number) {
     traffic.unanswered_request_time = std::min(traffic.unanswered_request_time, now);
   }
-  // The packet is built after the channel's advance, so its timeout is not yet scheduled.
-  if (get_overdue_time(*path, now) < timeout_) owner_.request_advance();
+  // The packet is built after `advance`, so its timeout is not yet scheduled.
+  const TimePoint overdue_time = get_overdue_time(*path, now);
+  if (overdue_time >= timeout_) return;
+  timeout_ = overdue_time;
+  owner_.request_advance();
 }
 
 std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t number, TimePoint now) {

@@ -54,6 +54,10 @@ class PathSet final : public FlowObserver {
   void set_prefers_fan_out(bool prefers_fan_out) { demand_.prefers_fan_out = prefers_fan_out; }
   /// Names the path that carries the frames, whose lease is then renewed and whose link measured.
   void set_primary(std::optional<PathId> path);
+  /// Lowers the level of a direct `path`, because frames have failed over to it.
+  void restart_level(PathId path, TimePoint now);
+  /// Says whether the next frames have a longer deadline than the default.
+  void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
   /// Applies a change of the local links, the candidate set or the pool map.
   void handle_local_change(TimePoint now);
   /// Retries the failed paths of `link`.
@@ -129,12 +133,13 @@ class PathSet final : public FlowObserver {
   };
 
   void handle_response(const ChallengeResponse& response, TimePoint now);
-  void handle_feedback(const RealtimePayload& payload, TimePoint now);
+  void handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
+                       TimePoint now);
   void clear_media(const SocketAddress& address, TimePoint send_time);
   /// Records that the packet of `send_time` on the direct `path` has reached the peer.
   void record_delivery(Path& path, TimePoint send_time, TimePoint now);
   void record_direct_arrival(Path& path, const PacketLog::Entry& entry, std::uint32_t timestamp,
-                             TimePoint now);
+                             bool is_round_trip, TimePoint now);
   void trigger_challenges(LinkId remote_link, TimePoint now);
   void record_media(Path& path, bool is_voice, TimePoint now);
   void mark_usable(Path& path, TimePoint now);
@@ -159,6 +164,7 @@ class PathSet final : public FlowObserver {
   std::vector<PendingChallenge> challenges_;
   TimePoint answer_time_ = kDistantPast;
   TimePoint relay_answer_time_ = kDistantPast;
+  bool has_long_deadline_ = false;
   TimePoint timeout_ = kNever;
 };
 

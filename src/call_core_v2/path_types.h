@@ -44,6 +44,10 @@ struct PathSnapshot {
   bool may_send_media = false;
   bool is_congested = false;
   bool is_contended = false;  ///< A link at either end is; see `LinkLimit::is_contended`.
+  /// The last feedback on this direct path showed a queue that its level cannot drain.
+  bool has_shortage = false;
+  /// Relayed, from a link on which no relay has answered yet, as on a LAN without servers.
+  bool is_speculative = false;
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.
   /// The worst of the uplink, the path and the peer's downlink.

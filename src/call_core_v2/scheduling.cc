@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "call_core_v2/unanswered_media.h"
+
 namespace roamlink::v2 {
 namespace {
 
@@ -24,12 +26,22 @@ constexpr Duration kLateFrameMargin = 1500us;
 constexpr int kQueueJitterFactor = 3;
 // One packet in this time leaves although it will be late, so that the end of the queue shows.
 constexpr Duration kMinMeasurementInterval = 100ms;
+// The listener of a direct path reports a frame as overdue after about this long.
+constexpr Duration kOverdueReportDelay = 8ms;
 // A LAN or mesh has bytes to spare. Two repeats cover a burst of 40 ms.
 constexpr float kMaxLocalLossRatio = 0.01F;
 constexpr std::uint8_t kLocalRepeatCount = 2;
 
 /// In the order of preference.
-enum class Health : std::uint8_t { kTimely, kSlow, kUndeliverable, kSuspect, kFailed };
+enum class Health : std::uint8_t {
+  kTimely,
+  kShortage,
+  kSlow,
+  kSpeculative,
+  kUndeliverable,
+  kSuspect,
+  kFailed
+};
 /// In the order of preference, among paths of equal health.
 enum class Preference : std::uint8_t { kLocal, kDirect, kPreferredLink, kOtherLink, kCostlyDirect };
 
@@ -70,7 +82,10 @@ class PathSelection {
       });
       return answered != nullptr ? answered : current;
     }
-    return get_rank(*best, kSwitchMargin) < get_rank(*current) ? best : current;
+    const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
+                         get_health(*current) == Health::kTimely;
+    const Duration margin = is_held ? kMaxFrameDeadline : kSwitchMargin;
+    return get_rank(*best, margin) < get_rank(*current) ? best : current;
   }
 
   /// Returns the link on another radio than `primary` that would take over, or null.
@@ -80,6 +95,14 @@ class PathSelection {
              each.state != LinkState::kDown;
     });
     return link == links_.end() ? nullptr : &*link;
+  }
+
+  /// Returns the best working LAN or mesh path on another link than that of `primary`, or null.
+  [[nodiscard]] const PathSnapshot* find_local_standby(const PathSnapshot& primary) const {
+    return find_best([&](const PathSnapshot& path) {
+      return path.kind == PathKind::kLocal && path.link != primary.link &&
+             path.state == PathState::kUsable && path.base_delay <= needs_.deadline;
+    });
   }
 
   /// Prefers the relay of `primary`, which removes the duplicates, and then any relay.
@@ -138,7 +161,9 @@ class PathSelection {
     if (is_undeliverable(path) && is_link_up(path.link)) return Health::kUndeliverable;
     if (path.state == PathState::kFailed) return Health::kFailed;
     if (path.state == PathState::kSuspect) return Health::kSuspect;
-    return get_slack(path, needs_) >= Duration{} ? Health::kTimely : Health::kSlow;
+    if (path.is_speculative) return Health::kSpeculative;
+    if (get_slack(path, needs_) < Duration{}) return Health::kSlow;
+    return path.has_shortage && needs_.has_low_priority ? Health::kShortage : Health::kTimely;
   }
 
   /// A direct path may spend a third of its slack to spare the relay.
@@ -185,6 +210,14 @@ bool sends_steady_copy(const StreamNeeds& needs, const Tuning& tuning, bool has_
   }
 }
 
+/// Returns whether a failure of `primary` would cost more frames than `tuning` allows, if they took
+/// `standby` only after the listener had reported the overdue frame over it.
+bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
+                    const StreamNeeds& needs, const Tuning& tuning) {
+  const Duration rescue_delay = primary.base_delay + kOverdueReportDelay + 2 * standby.base_delay;
+  return rescue_delay - needs.deadline > tuning.max_gap_frames * needs.frame_interval;
+}
+
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
@@ -193,8 +226,12 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool is_confirmed = primary.state == PathState::kUsable;
   const bool is_local = primary.kind == PathKind::kLocal;
   const LinkSnapshot* standby = selection.find_standby_link(primary);
-  if (standby != nullptr &&
-      (!is_confirmed || sends_steady_copy(needs, tuning, standby->takes_copies && !is_local))) {
+  if (const PathSnapshot* local = is_local ? selection.find_local_standby(primary) : nullptr) {
+    const bool has_room = !local->is_congested && is_rescue_slow(primary, *local, needs, tuning);
+    if (!is_confirmed || sends_steady_copy(needs, tuning, has_room)) add_copy(local);
+  } else if (standby != nullptr &&
+             (!is_confirmed ||
+              sends_steady_copy(needs, tuning, standby->takes_copies && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
   // A relay on the primary's own link replaces a failed relay, or reaches the listener's standby.
@@ -210,7 +247,10 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
 
 std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
                                        const Tuning& tuning) {
-  if (needs.is_emergency || !tuning.pairs_frames || needs.min_frame_size > kMaxPackedFrameSize)
+  // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
+  const bool has_room = primary.kind == PathKind::kLocal && primary.level >= 0;
+  if (needs.is_emergency || has_room || !tuning.pairs_frames ||
+      needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
   Duration slack = needs.deadline - primary.base_delay - kPackingReserve -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
@@ -298,7 +338,10 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
 
   const Duration time_left = newest.submit_time + needs.deadline - now;
   const Duration delay = needs.is_emergency ? primary.base_delay : predict_min_delay(primary);
-  if (delay > time_left && now - history.send_time < kMinMeasurementInterval) {
+  // The answer to such a packet would come too late to keep a direct path's lease.
+  const bool can_measure =
+      primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
+  if (delay > time_left && (!can_measure || now - history.send_time < kMinMeasurementInterval)) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }

@@ -27,6 +27,10 @@ struct StreamNeeds {
   /// The least time that recent frames had left at the listener, apart from their wait for packing.
   std::optional<Duration> reported_slack;
   bool is_emergency = false;
+  /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
+  bool has_low_priority = false;
+  /// The frames have recently left a direct path, and a lower cost alone does not move them again.
+  bool has_moved = false;
   /// The frames also go to other listeners, in shared packets if they take a relay.
   bool prefers_fan_out = false;
   std::uint64_t sequence_offset = 0;  ///< See MemberCall.

@@ -17,12 +17,10 @@ constexpr float kMinDecrease = 0.15F;
 constexpr float kFullDecreaseExcessMs = 12;
 // A link stays congested for this long per millisecond of excess, and once more.
 constexpr Duration kCongestionPerExcessMs = 1s;
-constexpr Duration kMaxCongestionDuration = 20s;
 
-// A shortage needs a queue of this excess, after the level has been this low for this long.
+// A shortage needs a queue of this excess, after the level has been this low for a while.
 constexpr Duration kMinShortageExcess = 20ms;
 constexpr float kMaxShortageEntryLevel = 0.1F;
-constexpr Duration kShortageEntryDelay = 300ms;
 // As `kMinDecrease` and `kFullDecreaseExcessMs`, of 1 + level.
 constexpr float kMinShortageDecrease = 0.1F;
 constexpr float kFullShortageExcessMs = 100;
@@ -65,7 +63,7 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
   bool has_decreased = false;
   if (is_spike) {
-    contention_time_ = spike_time_ = now;
+    record_spike(now);
     has_decreased = files_.decrease_rate(excess > Duration{}, now);
   }
   if (excess > Duration{}) {
@@ -83,7 +81,7 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
   const auto duration =
       std::chrono::duration_cast<Duration>(kCongestionPerExcessMs * (excess_ms + 1));
   congestion_end_time_ =
-      std::max(congestion_end_time_, now + std::min(duration, kMaxCongestionDuration));
+      std::max(congestion_end_time_, now + std::min(duration, rules_.max_congestion_duration));
   contention_time_ = now;
   const Duration interval = now - decrease_time_;
   const bool is_draining =
@@ -92,7 +90,7 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
 
   float level = level_;
   if (level > 0) level *= std::max(0.F, 1 - kMinDecrease - excess_ms / kFullDecreaseExcessMs);
-  if (now - headroom_time_ > kShortageEntryDelay && excess > kMinShortageExcess) {
+  if (now - headroom_time_ > rules_.shortage_entry_delay && excess > kMinShortageExcess) {
     const float factor = 1 - kMinShortageDecrease - excess_ms / kFullShortageExcessMs;
     level = std::max(kMinLevel, (1 + std::min(level, 0.F)) * factor - 1);
   }

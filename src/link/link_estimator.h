@@ -60,6 +60,15 @@ class LinkEstimator {
     bool has_voice = false;
   };
 
+  struct Rules {
+    Duration max_congestion_duration = 20s;
+    /// How long the level must have been near 0 before a queue starts a shortage.
+    Duration shortage_entry_delay = 300ms;
+  };
+
+  LinkEstimator() = default;
+  explicit LinkEstimator(const Rules& rules) : rules_(rules) {}
+
   /// Returns whether the level or the file allowance fell.
   bool add_sample(const Sample& sample);
   /// Records that `received_count` of `sent_count` further packets arrived.
@@ -67,6 +76,8 @@ class LinkEstimator {
   void record_file_bytes(std::size_t size, TimePoint now);
   /// Lowers the level to 0 and files to their floor, because other devices may be moving too.
   void restart_level(TimePoint now);
+  /// Slows the increase of the level, as a delayed packet does.
+  void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
 
  private:
@@ -80,6 +91,7 @@ class LinkEstimator {
   }
   [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
+  Rules rules_;
   QueueFilter queue_;
   LossMeter loss_;
   FileAllowance files_;
