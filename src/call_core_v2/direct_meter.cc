@@ -17,18 +17,21 @@ constexpr Duration kMinPlateauDuration = 300ms;
 
 }  // namespace
 
-void DirectMeter::add_sample(TimePoint send_time, std::uint32_t timestamp, Duration age,
-                             TimePoint feedback_time) {
+Duration DirectBaseline::add_sample(TimePoint send_time, std::uint32_t timestamp, Duration age,
+                                    TimePoint now) {
   // The baseline removes the offset between the clocks, so only its continuity matters.
   const std::int64_t local_ticks =
-      std::chrono::duration_cast<TimestampTicks>(feedback_time.time_since_epoch()).count();
+      std::chrono::duration_cast<TimestampTicks>(now.time_since_epoch()).count();
   clock_offset_ = expand_truncated(timestamp - static_cast<std::uint64_t>(local_ticks),
                                    kTimestampBits, clock_offset_);
   const TimePoint peer_time(Duration(TimestampTicks(local_ticks + clock_offset_)));
-  const Duration delay = baseline_.add_sample(peer_time - age - send_time, {}, feedback_time);
+  return baseline_.add_sample(peer_time - age - send_time, {}, now);
+}
+
+void DirectMeter::add_sample(TimePoint send_time, TimePoint arrival_time, Duration delay) {
   detect_route_change(send_time, delay);
-  estimator_.add_sample({send_time, feedback_time - age, delay - route_delay_, true});
-  const LinkLimit limit = estimator_.get_limit(feedback_time);
+  estimator_.add_sample({send_time, arrival_time, delay - route_delay_, true});
+  const LinkLimit limit = estimator_.get_limit(arrival_time);
   has_shortage_ = limit.level < 0 || (has_shortage_ && limit.queue_delay > limit.threshold);
 }
 

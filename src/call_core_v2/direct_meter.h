@@ -7,16 +7,27 @@
 
 namespace roamlink::v2 {
 
+/// Compares the transit times of a direct path's packets with their least. Challenges keep that
+/// current in a silence, so the first frames do not take a queue for the base delay.
+class DirectBaseline {
+ public:
+  /// Returns the delay above the baseline of the packet of `send_time`, which arrived `age` before
+  /// the peer's `timestamp`.
+  Duration add_sample(TimePoint send_time, std::uint32_t timestamp, Duration age, TimePoint now);
+
+ private:
+  TransitBaseline baseline_;
+  std::int64_t clock_offset_ = 0;  ///< Of the peer's timestamps, in ticks.
+};
+
 /// Estimates the queue of a direct path from the peer's feedback on its voice.
 ///
 /// A queue grows packet by packet. A delay that rises at once and then stays constant is a longer
 /// route, as when a mesh adds a hop, and counts as base delay until it falls.
 class DirectMeter {
  public:
-  /// The packet of `send_time` arrived `age` before the peer's `timestamp`, whose packet arrived
-  /// here at `feedback_time`.
-  void add_sample(TimePoint send_time, std::uint32_t timestamp, Duration age,
-                  TimePoint feedback_time);
+  /// `delay` is from DirectBaseline.
+  void add_sample(TimePoint send_time, TimePoint arrival_time, Duration delay);
   void record_delivery(bool has_arrived, TimePoint now) {
     estimator_.record_delivery(1, has_arrived ? 1 : 0, now);
   }
@@ -43,9 +54,7 @@ class DirectMeter {
 
   void detect_route_change(TimePoint send_time, Duration delay);
 
-  TransitBaseline baseline_;
   LinkEstimator estimator_{kRules};
-  std::int64_t clock_offset_ = 0;  ///< Of the peer's timestamps, in ticks.
   Duration route_delay_{};
   Duration last_delay_{};  ///< Above the baseline.
   std::optional<Plateau> plateau_;

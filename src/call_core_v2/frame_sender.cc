@@ -63,17 +63,19 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   call.rate.report_bitrate(context, get_share(primary, now));
   Stream& stream = get_stream(call.id);
   float level = 0;
+  bool tolerates_queue = false;
   if (primary && tuning_.refuses_talkspurts) {
     const std::pair conditions(primary->link, context.options.deadline);
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
     // Few devices share a LAN or mesh, so a call yields there only if its frames would be late.
-    const bool tolerates_queue =
+    tolerates_queue =
         primary->kind == PathKind::kLocal && context.options.priority != CallPriority::kLow &&
         primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
-    level = tolerates_queue ? 0 : primary->level;
+    level = primary->level;
   }
-  if (!stream.admission.admit_frame(level, context.options.priority, context.random, now))
-    return false;
+  const CallPriority priority =
+      tolerates_queue ? CallPriority::kEmergency : context.options.priority;
+  if (!stream.admission.admit_frame(level, priority, context.random, now)) return false;
   call.rate.end_refusal();
   return true;
 }

@@ -69,6 +69,7 @@ struct Path {
   UnansweredMedia unanswered;
   Duration base_rtt{};  ///< The least since the lease began. Zero until measured.
   Duration latest_rtt{};
+  DirectBaseline baseline;
 
   [[nodiscard]] bool is_relayed() const { return kind == PathKind::kRelayed; }
   [[nodiscard]] ServerId get_relay() const { return std::get<ServerId>(far_end); }

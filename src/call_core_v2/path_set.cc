@@ -186,7 +186,8 @@ std::optional<PathId> PathSet::handle_payload(const IncomingPacket& packet,
                                      payload.sender_link)
                       .id;
   }
-  for (const ChallengeResponse& response : payload.responses) handle_response(response, now);
+  for (const ChallengeResponse& response : payload.responses)
+    handle_response(response, payload.timestamp, now);
   if (payload.feedback) handle_feedback(payload, direct_path, now);
   if (payload.requests_challenge && !packet.source) trigger_challenges(payload.sender_link, now);
   if (!direct_path) return find_reply_path(packet.link, now);
@@ -208,7 +209,8 @@ void PathSet::trigger_challenges(LinkId remote_link, TimePoint now) {
   }
 }
 
-void PathSet::handle_response(const ChallengeResponse& response, TimePoint now) {
+void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t timestamp,
+                              TimePoint now) {
   const auto pending = std::ranges::find(challenges_, response.token, &PendingChallenge::token);
   if (pending == challenges_.end()) return;
   const SentChallenge challenge = pending->sent;
@@ -223,6 +225,7 @@ void PathSet::handle_response(const ChallengeResponse& response, TimePoint now) 
   const Duration rtt =
       context_.input_clock.get_arrival_time(now) - challenge.send_time - response.delay;
   record_rtt(*path, rtt, /*restarts=*/!path->has_lease(now) || path->base_rtt == Duration{});
+  path->baseline.add_sample(challenge.send_time, timestamp, response.delay, now);
   path->lease_time = std::max(path->lease_time, challenge.send_time);
   path->is_triggered = false;
   clear_media(path->get_address(), challenge.send_time);
@@ -259,7 +262,9 @@ void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
   // The age is rounded down, so this is an upper bound.
   if (is_round_trip)
     record_rtt(path, arrival_time - entry.send_time - *entry.age, /*restarts=*/false);
-  path.traffic->meter->add_sample(entry.send_time, timestamp, *entry.age, arrival_time);
+  path.traffic->meter->add_sample(
+      entry.send_time, arrival_time - *entry.age,
+      path.baseline.add_sample(entry.send_time, timestamp, *entry.age, now));
 }
 
 void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,

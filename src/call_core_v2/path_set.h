@@ -132,7 +132,7 @@ class PathSet final : public FlowObserver {
     SentChallenge sent;
   };
 
-  void handle_response(const ChallengeResponse& response, TimePoint now);
+  void handle_response(const ChallengeResponse& response, std::uint32_t timestamp, TimePoint now);
   void handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
                        TimePoint now);
   void clear_media(const SocketAddress& address, TimePoint send_time);

@@ -83,7 +83,7 @@ class PathSelection {
       return answered != nullptr ? answered : current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
-                         get_health(*current) == Health::kTimely;
+                         get_health(*current) <= Health::kShortage;
     const Duration margin = is_held ? kMaxFrameDeadline : kSwitchMargin;
     return get_rank(*best, margin) < get_rank(*current) ? best : current;
   }
