@@ -33,7 +33,7 @@ void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now
 }
 
 void MediaLedger::suspend_link(LinkId link, TimePoint now) {
-  // No path has the unspecified address, so only a relay can answer this.
+  // No path has the unspecified address, so this lasts until it expires.
   for (const TimePoint time : {now - kUnansweredMediaLimit, now})
     record_media(link, SocketAddress{}, time);
 }
@@ -45,13 +45,12 @@ void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_tim
 }
 
 void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
-                                TimePoint handover_time) {
+                                TimePoint) {
   // The echoed packet itself may be the oldest unanswered one, with an age of 0.
   const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
   for (Record& record : records_) {
-    if ((unanswered.suspended_links & get_link_bit(record.link)) != 0) continue;
-    record.media.record_answer(
-        record.far_end == FarEnd(relay) ? answer_time : std::min(answer_time, handover_time));
+    const bool is_suspended = (unanswered.suspended_links & get_link_bit(record.link)) != 0;
+    if (record.far_end == FarEnd(relay) && !is_suspended) record.media.record_answer(answer_time);
   }
 }
 

@@ -43,7 +43,7 @@ class UnansweredMedia {
 /// would give the new owner of an address its own 300 ms.
 ///
 /// An answer at one address vouches for no other, and not for the address that a relay has: the
-/// link may have moved. Only a relay that knew of the media can vouch for the whole link.
+/// link may have moved. Nor does one relay vouch for another.
 class MediaLedger {
  public:
   using FarEnd = std::variant<ServerId, SocketAddress>;
@@ -53,10 +53,9 @@ class MediaLedger {
   void record_answer(const SocketAddress& address, TimePoint send_time);
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
-  /// Applies what `relay` knew of the links when the packet of `send_time` arrived. It knew the
-  /// media of other paths only up to `handover_time`.
+  /// Applies what `relay` knew of the links when the packet of `send_time` arrived.
   void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
-                     TimePoint handover_time);
+                     TimePoint = {});
   /// Forgets media that is older than the proof that any relay requires.
   void remove_expired_records(TimePoint now);
 

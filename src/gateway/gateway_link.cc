@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "gateway/relay_request.h"
 #include "wire/packet_header.h"
 #include "wire/relay_messages.h"
 
@@ -27,12 +28,6 @@ LinkConfig make_link_config(const Tunnel& tunnel, const LinkConfig& carrier,
           .is_metered = uplink.is_metered || carrier.is_metered,
           .mtu = static_cast<std::uint16_t>(carrier.mtu - kMaxTunnelOverhead),
           .is_relay_only = true};
-}
-
-bool has_file_bytes(ByteView relay_datagram) {
-  const std::optional<RelayMessage> message = decode_relay_message(relay_datagram);
-  const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
-  return forward != nullptr && is_file_packet(forward->packet);
 }
 
 }  // namespace
@@ -115,7 +110,8 @@ void GatewayLink::send_datagram(const SocketAddress& remote, TrafficClass traffi
     refresh_time_ = now;
     tunnels_.send_message(tunnel_, tunnel::UplinkRequest{uplink_, purpose_}, now);
   }
-  if (uplink_.is_metered && traffic_class == TrafficClass::kFile && has_file_bytes(datagram))
+  if (uplink_.is_metered && traffic_class == TrafficClass::kFile &&
+      classify_relay_request(datagram) == RelayRequestKind::kFile)
     return;
   if (const std::optional<ServerPortId> port = find_server_port(context_.directory, remote)) {
     tunnels_.send_message(tunnel_,

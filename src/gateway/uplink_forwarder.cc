@@ -5,7 +5,9 @@
 
 #include "base/random.h"
 #include "crypto/relay_authentication.h"
+#include "gateway/relay_request.h"
 #include "wire/datagram_type.h"
+#include "wire/hop_messages.h"
 #include "wire/packet_header.h"
 
 namespace roamlink {
@@ -31,6 +33,7 @@ constexpr Duration kClientVoiceMemory = 10s;
 
 /// Relays add no traffic class to what they forward, so it is read from the packet's header.
 TrafficClass classify_relayed_packet(ByteView packet) {
+  if (is_hop_message(packet)) return TrafficClass::kFeedback;
   if (is_file_packet(packet)) return TrafficClass::kFile;
   if (is_media_packet(packet)) return TrafficClass::kVoice;
   const std::optional<PacketHeader> header = decode_packet_header(packet);
@@ -275,16 +278,15 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
   const Uplink uplink = *client->uplink;
   const std::optional<Route> route =
       find_server_route(context_.directory, uplink.id, {carried.server, carried.is_registry});
-  const std::optional<RelayMessage> message = decode_relay_message(carried.datagram);
+  const std::optional<RelayRequestKind> kind = classify_relay_request(carried.datagram);
   const bool is_registry =
       classify_datagram(carried.datagram.front()) == DatagramProtocol::kRegistry;
-  if (!route || (carried.is_registry ? !is_registry : !message)) {
+  if (!route || (carried.is_registry ? !is_registry : !kind)) {
     ++context_.drops.malformed_count;
     return;
   }
-  const auto* forward = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
-  const bool is_file = forward != nullptr && is_file_packet(forward->packet);
-  if ((forward != nullptr && is_media_packet(forward->packet)) || outbound_limiter_.is_loaded(now))
+  const bool is_file = kind == RelayRequestKind::kFile;
+  if (is_file || kind == RelayRequestKind::kVoice || outbound_limiter_.is_loaded(now))
     protect_own_voice(uplink.id, now);
   const TrafficClass traffic_class = carried.traffic_class;
   if (is_file) {
@@ -300,8 +302,8 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
                                                       now) ||
              !outbound_limiter_.admit_datagram(traffic_class, carried.datagram.size(), now)) {
     ++context_.drops.rate_limited_count;
-  } else if (message) {
-    if (std::holds_alternative<BindRequest>(*message)) watch_bind_request(*client, uplink.id, now);
+  } else if (kind) {
+    if (kind == RelayRequestKind::kBind) watch_bind_request(*client, uplink.id, now);
     send_to_relay(*route, traffic_class, {client->channel, carried.datagram});
   } else {
     client->registry_request_times[carried.server] = now;

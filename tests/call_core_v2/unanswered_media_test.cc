@@ -70,7 +70,7 @@ TEST(MediaLedgerTest, HandoverIncludesItsOwnTransitTime) {
 TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
   MediaLedger ledger;
   ledger.record_media(kLink, kRelay, kStart);
-  ledger.record_report(kRelay, {}, kStart, kStart);
+  ledger.record_report(kRelay, {}, kStart);
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
@@ -89,18 +89,24 @@ TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
   EXPECT_FALSE(ledger.make_handover(kOtherRelay, kStart, {}, kStart + 300ms));
 }
 
-TEST(MediaLedgerTest, ReportClearsOnlyMediaThatTheRelayKnew) {
+TEST(MediaLedgerTest, ReportAnswersOnlyTheMediaOfItsRelay) {
+  MediaLedger ledger;
+  for (const Duration offset : {0ms, 20ms}) ledger.record_media(kLink, kRelay, kStart + offset);
+  ledger.record_report(kOtherRelay, {}, kStart + 40ms);
+  ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms);
+  EXPECT_EQ(find_age(ledger), 100ms);
+  ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms);
+  EXPECT_EQ(find_age(ledger), 90ms);
+  ledger.record_report(kRelay, {}, kStart + 40ms);
+  EXPECT_EQ(find_age(ledger), std::nullopt);
+}
+
+TEST(MediaLedgerTest, MediaExpiresWithTheProofsOfRelays) {
   MediaLedger ledger;
   ledger.record_media(kLink, kPublic, kStart);
-  ledger.record_media(kLink, kRelay, kStart + 20ms);
-  ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms,
-                       /*handover_time=*/kStart - 1ms);
+  ledger.remove_expired_records(kStart + 5s);
   EXPECT_EQ(find_age(ledger), 100ms);
-  ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms, kStart + 20ms);
-  EXPECT_EQ(find_age(ledger), 100ms);
-  ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms, kStart + 20ms);
-  EXPECT_EQ(find_age(ledger), 80ms);
-  ledger.record_report(kRelay, {}, kStart + 40ms, kStart + 20ms);
+  ledger.remove_expired_records(kStart + 5001ms);
   EXPECT_EQ(find_age(ledger), std::nullopt);
 }
 
