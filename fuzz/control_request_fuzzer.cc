@@ -9,8 +9,8 @@
 #include <limits>
 
 #include "crypto/random_sources.h"
+#include "daemon/bridge_socket.h"
 #include "daemon/daemon.h"
-#include "daemon/udp_bridge.h"
 #include "platform/control/control_socket.h"
 #include "platform/control/protocol.h"
 #include "platform/fleet/state_directory.h"
@@ -133,7 +133,7 @@ class DaemonClient {
 
   static std::string read_text(ByteReader& input) {
     std::string text(as_string_view(read_chunk(input)));
-    std::ignore = parse_bridge_addresses(text);
+    std::ignore = parse_bridge_addresses(kUdpBridgeOption, text);
     return text;
   }
 

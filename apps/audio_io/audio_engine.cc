@@ -34,6 +34,7 @@ std::jthread AudioEngine::start_channel(AudioChannel<Stream>& channel,
   const auto run_channel = [this, &channel, run](const std::stop_token& stop_token) {
     while (true) {
       if (channel.stream) {
+        channel.stream->set_warning_handler(callbacks_.handle_warning);
         const Result<void> result = (this->*run)(stop_token);
         if (result) {
           return;
@@ -109,7 +110,9 @@ Result<void> AudioEngine::run_capture(const std::stop_token& stop_token) {
     if (!frame) {
       return tl::unexpected(frame.error());
     }
-    callbacks_.send_packet(encoder.encode_frame(samples, bitrate_), *frame);
+    if (frame->has_samples) {
+      callbacks_.send_packet(encoder.encode_frame(samples, bitrate_), *frame);
+    }
     if (frame->is_last) {
       break;
     }

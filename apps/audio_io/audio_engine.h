@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <thread>
 
 #include "audio/audio_mixer.h"
@@ -31,6 +32,7 @@ class AudioEngine {
     std::function<void(const Error& error)> handle_error;
     /// Reports that a device failed and will be opened again.
     std::function<void(const Error& error)> handle_device_loss;
+    std::function<void(const std::string& message)> handle_warning;
   };
 
   AudioEngine(AudioChannel<AudioSource> source, AudioChannel<AudioSink> sink, Callbacks callbacks);

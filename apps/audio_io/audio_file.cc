@@ -12,11 +12,11 @@
 #include <map>
 #include <numeric>
 #include <optional>
-#include <thread>
 #include <utility>
 #include <vector>
 
 #include "audio_io/audio_container.h"
+#include "audio_io/frame_clock.h"
 
 namespace roamlink {
 namespace {
@@ -28,21 +28,6 @@ using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 constexpr std::chrono::seconds kMaxDeferredSilence{10};
 /// Samples of 16 bits that fit the format's 32-bit sizes, with room for the header.
 constexpr std::size_t kMaxWavSampleCount = (std::size_t{1} << 31) - 4096;
-
-/// Divides real time into frames, by default from the first call of `wait_for_frame_end`.
-class FrameClock {
- public:
-  void set_start_time(TimePoint time) { end_time_ = time; }
-
-  TimePoint wait_for_frame_end() {
-    end_time_ = end_time_.value_or(std::chrono::steady_clock::now()) + kFrameDuration;
-    std::this_thread::sleep_until(*end_time_);
-    return *end_time_;
-  }
-
- private:
-  std::optional<TimePoint> end_time_;
-};
 
 class FileSource final : public AudioSource {
  public:

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <span>
+#include <string>
+#include <utility>
 
 #include "audio/sample_format.h"
 #include "roamlink/error.h"
@@ -14,12 +17,33 @@ namespace roamlink {
 struct CapturedFrame {
   TimePoint end_time;  ///< The capture time of the last sample.
   bool is_last = false;
+  bool ends_talkspurt = false;
+  bool has_samples = true;  ///< False if a source that has pauses returns to allow a stop.
 };
 
-/// A microphone or a file that is played in real time. Used by one thread.
-class AudioSource {
+/// A stream that can report a problem and go on.
+class AudioStream {
  public:
-  virtual ~AudioSource() = default;
+  virtual ~AudioStream() = default;
+  /// `handler` is called on the stream's thread. Call it before that starts.
+  void set_warning_handler(std::function<void(const std::string&)> handler) {
+    handle_warning_ = std::move(handler);
+  }
+
+ protected:
+  void report_warning(const std::string& message) const {
+    if (handle_warning_) {
+      handle_warning_(message);
+    }
+  }
+
+ private:
+  std::function<void(const std::string&)> handle_warning_;
+};
+
+/// A microphone, an RTP stream or a file that is played in real time. Used by one thread.
+class AudioSource : public AudioStream {
+ public:
   /// Blocks until `samples` is full. The first call starts the capture.
   [[nodiscard]] virtual Result<CapturedFrame> read_frame(std::span<float> samples) = 0;
 };
@@ -30,10 +54,9 @@ struct PlaybackBlock {
   Duration deadline_margin{};  ///< No frame starts later than this before its deadline.
 };
 
-/// A speaker or a file that is recorded in real time. Used by one thread.
-class AudioSink {
+/// A speaker, an RTP stream or a file that is recorded in real time. Used by one thread.
+class AudioSink : public AudioStream {
  public:
-  virtual ~AudioSink() = default;
   /// Makes a recording begin at `time`, which may be in the past. Call it first.
   virtual void set_start_time(TimePoint /*time*/) {}
   /// While `is_deferred`, a recording keeps its samples in memory and does not replace its file.

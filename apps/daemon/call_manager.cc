@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "daemon/rtp_bridge.h"
 #include "platform/driver/endpoint_driver.h"
 
 namespace roamlink {
@@ -27,22 +28,31 @@ bool is_allowed_caller(const DaemonOptions& options, const std::string& peer) {
   });
 }
 
-Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options) {
-  return open_media(options.answer_media).map([&](const std::shared_ptr<Media>& media) {
-    return options.role == DaemonRole::kResident && !uses_audio(options) ? media : nullptr;
+Result<AnswerMedia> prepare_answer_media(const DaemonOptions& options) {
+  const MediaOptions& answer = options.answer_media;
+  if (!answer.rtp_bridge.empty()) {
+    return RtpPort::open_ports(answer.rtp_bridge, answer.rtp_payload_type, options.rtp_stream_count)
+        .map([](auto ports) { return AnswerMedia{.rtp_ports = std::move(ports)}; });
+  }
+  return open_media(answer).map([&](const std::shared_ptr<Media>& media) {
+    return AnswerMedia{options.role == DaemonRole::kResident && !uses_audio(options) ? media
+                                                                                     : nullptr};
   });
 }
 
 CallManager::CallManager(const DaemonContext& context, const DaemonOptions& options,
-                         std::shared_ptr<Media> permanent_media, EventSink emit)
+                         AnswerMedia media, EventSink emit)
     : context_(context), options_(options), emit_(std::move(emit)) {
-  if (permanent_media) {
+  for (std::shared_ptr<RtpPort>& port : media.rtp_ports) {
+    rtp_streams_.push_back({std::move(port)});
+  }
+  if (media.permanent_media) {
     permanent_conversation_ = conversations_.emplace_back(std::make_shared<Conversation>(
         context_,
         ConversationOptions{.media = options.answer_media,
                             .is_receive_only = options.allowed_callers.empty()},
         emit_));
-    permanent_conversation_->set_media(std::move(permanent_media));
+    permanent_conversation_->set_media(std::move(media.permanent_media));
   }
 }
 
@@ -110,6 +120,9 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
            {"peer", call.peer},
            {"message",
             fmt::format("Declined a call from {}, which no --allow-caller matches", call.peer)}});
+  } else if (!rtp_streams_.empty()) {
+    answer_rtp_call(call);
+    return;
   } else if (const auto conversation = select_conversation(call)) {
     conversation->add_incoming_call(call);
     return;
@@ -122,6 +135,37 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
   } else {
     decline();
   }
+}
+
+void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
+  const auto stream = std::ranges::find_if(
+      rtp_streams_, [](const RtpStream& each) { return each.conversation.expired(); });
+  if (stream == rtp_streams_.end()) {
+    emit_(make_warning_event(
+        fmt::format("declined a call from {}: every stream of --rtp-bridge has a call; raise "
+                    "--rtp-streams, which is {}",
+                    call.peer, rtp_streams_.size())));
+    (void)(call.is_group
+               ? context_.endpoint.get_group_call(call.call).decline_for(kMediaRetryInterval)
+               : context_.endpoint.get_call(call.call).decline());
+    return;
+  }
+  ConversationOptions options{.media = options_.answer_media,
+                              .is_receive_only = options_.allowed_callers.empty()};
+  options.media.rtp_port = stream->port;
+  const auto conversation = create_conversation(std::move(options), emit_);
+  stream->conversation = conversation;
+  conversation->add_incoming_call(call);
+  const std::string listen = stream->port->get_addresses().listen.to_string();
+  const std::string forward = stream->port->get_addresses().forward.to_string();
+  emit_({{"event", "rtp_stream"},
+         {"peer", call.peer},
+         {"call", call.call},
+         {"listen", listen},
+         {"forward", forward},
+         {"ssrc", stream->port->get_ssrc()},
+         {"message",
+          fmt::format("The call from {} has the RTP stream {}={}", call.peer, listen, forward)}});
 }
 
 std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {

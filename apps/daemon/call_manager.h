@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "daemon/conversation.h"
 #include "daemon/daemon_options.h"
@@ -11,16 +12,21 @@ namespace roamlink {
 /// Returns whether `peer` may take part in an answered call, as its caller or as a member.
 [[nodiscard]] bool is_allowed_caller(const DaemonOptions& options, const std::string& peer);
 
-/// Checks that answered calls can use `options`. Returns the Media that serves all of them for
-/// the life of the Daemon, or null if each call opens its own.
-[[nodiscard]] Result<std::shared_ptr<Media>> prepare_answer_media(const DaemonOptions& options);
+/// What answered calls use for the life of the Daemon.
+struct AnswerMedia {
+  std::shared_ptr<Media> permanent_media;  ///< Serves all of them. Null if each opens its own.
+  std::vector<std::shared_ptr<RtpPort>> rtp_ports;
+};
+
+/// Checks that answered calls can use `options`.
+[[nodiscard]] Result<AnswerMedia> prepare_answer_media(const DaemonOptions& options);
 
 /// Assigns every call of the Endpoint to a Conversation. Used on the main loop.
 class CallManager {
  public:
-  /// `permanent_media` comes from `prepare_answer_media`. Events of answered calls go to `emit`.
-  CallManager(const DaemonContext& context, const DaemonOptions& options,
-              std::shared_ptr<Media> permanent_media, EventSink emit);
+  /// Events of answered calls go to `emit`.
+  CallManager(const DaemonContext& context, const DaemonOptions& options, AnswerMedia media,
+              EventSink emit);
 
   std::weak_ptr<Conversation> start_conversation(ConversationOptions options, EventSink emit);
   /// Does nothing if the conversation has ended.
@@ -32,11 +38,18 @@ class CallManager {
   void handle_event(const Event& event);
 
  private:
+  struct RtpStream {
+    std::shared_ptr<RtpPort> port;
+    std::weak_ptr<Conversation> conversation;  ///< Expired while the stream is free.
+  };
+
   template <typename SpecificEvent>
   void route_event(const SpecificEvent& event);
   /// Returns null for a call with no Conversation.
   [[nodiscard]] std::shared_ptr<Conversation> find_conversation(CallId call);
   void answer_call(const IncomingCallEvent& call);
+  /// Gives the call the first free stream of the RTP bridge, or declines it.
+  void answer_rtp_call(const IncomingCallEvent& call);
   /// Returns null if the call must be declined.
   [[nodiscard]] std::shared_ptr<Conversation> select_conversation(const IncomingCallEvent& call);
   std::shared_ptr<Conversation> create_conversation(ConversationOptions options, EventSink emit);
@@ -52,6 +65,7 @@ class CallManager {
   std::shared_ptr<Conversation> permanent_conversation_;
   /// Serves all answered calls if their Media is an audio device, which is open only during calls.
   std::weak_ptr<Conversation> device_conversation_;
+  std::vector<RtpStream> rtp_streams_;
 };
 
 }  // namespace roamlink

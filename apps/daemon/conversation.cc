@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "audio/opus_codec.h"
+#include "daemon/bridge_socket.h"
 #include "platform/control/protocol.h"
 #include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
@@ -28,8 +29,6 @@ constexpr std::chrono::milliseconds kInputEndMargin{200};
 constexpr std::chrono::milliseconds kMaxInputDelay{1000};
 /// How long a group call with no connected member waits for one that it invites again.
 constexpr std::chrono::seconds kEmptyGroupTimeout{25};
-/// After a media error, the invitations of an answered group call are declined for this long.
-constexpr std::chrono::seconds kMediaRetryInterval{3};
 /// A refusal follows the connection within this time, which includes a write to the peer's disk.
 constexpr std::chrono::seconds kMaxDeclineDelay{3};
 /// A group that names no further member within this time of its invitation has none.
@@ -69,14 +68,14 @@ std::string_view describe_close_reason(CloseReason reason) {
 std::string describe_peer_format(ForeignFormat format) {
   return fmt::format(
       "'{{}}' sends {}, but the built-in audio takes one bare Opus packet per frame: use "
-      "--udp-bridge on this device too",
+      "--udp-bridge on this device too, or --rtp-bridge on that one",
       describe_format(format));
 }
 
 std::string describe_bridge_format(ForeignFormat format) {
   return fmt::format(
       "this --udp-bridge sends {}, which a peer with the built-in audio refuses: use --udp-bridge "
-      "at both ends, or send one bare Opus packet per datagram",
+      "at both ends, use --rtp-bridge for Opus RTP, or send one bare Opus packet per datagram",
       describe_format(format));
 }
 
@@ -807,10 +806,11 @@ void Conversation::send_frame(ByteView payload, FrameOptions options) {
   }
   if (options_.is_receive_only) {
     if (!members_.empty() && std::has_single_bit(++rejected_frame_count_)) {
-      handle_media_warning(fmt::format(
-          "dropped a datagram at --udp-bridge ({} so far): no caller hears the bridge without "
-          "--allow-caller",
-          rejected_frame_count_));
+      handle_media_warning(
+          fmt::format("dropped a datagram at {} ({} so far): no caller hears the bridge without "
+                      "--allow-caller",
+                      options_.media.rtp_bridge.empty() ? kUdpBridgeOption : kRtpBridgeOption,
+                      rejected_frame_count_));
     }
     return;
   }

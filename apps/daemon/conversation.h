@@ -16,6 +16,9 @@
 
 namespace roamlink {
 
+/// After a media error, the invitations of an answered group call are declined for this long.
+inline constexpr std::chrono::seconds kMediaRetryInterval{3};
+
 struct ConversationOptions {
   MediaOptions media;
   /// The peers that this device calls. Empty for answered calls.
@@ -117,7 +120,8 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   }
   [[nodiscard]] bool uses_audio() const {
     return uses_files() || !options_.recording_prefix.empty() ||
-           !options_.media.microphone.empty() || !options_.media.speaker.empty();
+           !options_.media.rtp_bridge.empty() || !options_.media.microphone.empty() ||
+           !options_.media.speaker.empty();
   }
   [[nodiscard]] bool has_connected_peer() const;
   [[nodiscard]] bool has_outgoing_call(const std::string& peer) const;

@@ -82,7 +82,7 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
 Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, FileDescriptor lock,
                                               FileDescriptor owner_socket) {
   raise_descriptor_limit();  // Each attached `call` needs two or three.
-  Result<std::shared_ptr<Media>> media =
+  Result<AnswerMedia> media =
       prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir")
           .and_then(
               [&] { return prepare_output_directory(options.record_directory, "--record-dir"); })
@@ -101,15 +101,14 @@ Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, File
 }
 
 Daemon::Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint,
-               FileDescriptor listener, FileDescriptor owner_socket,
-               std::shared_ptr<Media> permanent_media)
+               FileDescriptor listener, FileDescriptor owner_socket, AnswerMedia answer_media)
     : options_(std::move(options)),
       lock_(std::move(lock)),
       endpoint_(std::move(endpoint)),
       trace_writer_(options_.trace_path.empty()
                         ? nullptr
                         : std::make_unique<TraceWriter>(endpoint_, options_.trace_path)),
-      calls_(context_, options_, std::move(permanent_media),
+      calls_(context_, options_, std::move(answer_media),
              std::bind_front(&Daemon::emit_device_event, this)),
       listener_(std::move(listener)),
       event_watcher_(loop_, endpoint_.get_event_descriptor(), [this] { handle_events(); }) {

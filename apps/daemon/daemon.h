@@ -38,7 +38,7 @@ class Daemon {
 
  private:
   Daemon(DaemonOptions options, FileDescriptor lock, Endpoint endpoint, FileDescriptor listener,
-         FileDescriptor owner_socket, std::shared_ptr<Media> permanent_media);
+         FileDescriptor owner_socket, AnswerMedia answer_media);
 
   std::shared_ptr<ClientHandler> add_client(FileDescriptor socket);
   void remove_client(int key);

@@ -20,11 +20,14 @@ struct DaemonOptions {
   DaemonRole role = DaemonRole::kPrivate;
   EndpointOptions endpoint;
   std::vector<std::pair<std::string, SocketAddress>> peer_addresses;
-  /// A bridge or an audio device serves all answered calls together; a file plays once per call.
+  /// A UDP bridge or an audio device serves all answered calls together; a file or an RTP stream
+  /// serves one call.
   MediaOptions answer_media;
   /// Shell patterns of the devices whose calls are answered. If empty, every device of the fleet is
   /// answered unless `has_audio_source`, and none hears the bridge.
   std::vector<std::string> allowed_callers;
+  /// The most answered calls that `answer_media.rtp_bridge` serves at once.
+  int rtp_stream_count = 8;
   std::string record_directory;
   std::string trace_path;
   /// The system clock is the Endpoint's time reference, with `max_clock_error` or else the kernel's
@@ -43,7 +46,7 @@ struct DaemonOptions {
 
 [[nodiscard]] inline bool uses_audio(const DaemonOptions& options) {
   return uses_audio_device(options) || !options.answer_media.input_path.empty() ||
-         !options.record_directory.empty();
+         !options.record_directory.empty() || !options.answer_media.rtp_bridge.empty();
 }
 
 }  // namespace roamlink

@@ -5,6 +5,7 @@
 #include "audio_io/audio_device.h"
 #include "audio_io/audio_engine.h"
 #include "audio_io/audio_file.h"
+#include "daemon/rtp_bridge.h"
 #include "daemon/udp_bridge.h"
 
 namespace roamlink {
@@ -14,6 +15,7 @@ struct AudioStreams {
   AudioChannel<AudioSource> source;
   AudioChannel<AudioSink> sink;
   std::vector<std::string> warnings;
+  bool is_source_live = false;  ///< It starts with the Media, unlike a file.
 };
 
 /// Carries 20 ms Opus packets, one per frame.
@@ -21,12 +23,13 @@ class AudioMedia final : public Media {
  public:
   explicit AudioMedia(AudioStreams streams)
       : warnings_(std::move(streams.warnings)),
-        has_microphone_(streams.source.reopen),
+        is_source_live_(streams.is_source_live),
         replaces_file_(streams.sink.stream && streams.sink.stream->replaces_file()),
         engine_(std::move(streams.source), std::move(streams.sink),
                 {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
                  .handle_error = std::bind_front(&AudioMedia::post_error, this),
-                 .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this)}) {}
+                 .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this),
+                 .handle_warning = std::bind_front(&AudioMedia::post_warning, this)}) {}
 
   void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) override {
     loop_ = &loop;
@@ -35,13 +38,13 @@ class AudioMedia final : public Media {
       observer.handle_media_warning(warning);
     }
     engine_.start_playback(start_time);
-    if (has_microphone_) {
+    if (is_source_live_) {
       engine_.start_capture();
     }
   }
 
   void start_input() override {
-    if (!has_microphone_) {
+    if (!is_source_live_) {
       engine_.start_capture();
     }
   }
@@ -69,7 +72,7 @@ class AudioMedia final : public Media {
  private:
   void post_packet(ByteView packet, const CapturedFrame& frame) {
     post_to_observer([payload = Bytes(packet.begin(), packet.end()), frame](MediaObserver& target) {
-      target.send_frame(payload, {.ends_talkspurt = frame.is_last,
+      target.send_frame(payload, {.ends_talkspurt = frame.is_last || frame.ends_talkspurt,
                                   .age = std::chrono::steady_clock::now() - frame.end_time});
       if (frame.is_last) {
         target.handle_input_end();
@@ -82,10 +85,11 @@ class AudioMedia final : public Media {
   }
 
   void post_device_loss(const Error& error) {
-    post_to_observer([error](MediaObserver& target) {
-      target.handle_media_warning(error.message +
-                                  "; the call goes on, and uses it once it returns");
-    });
+    post_warning(error.message + "; the call goes on, and uses it once it returns");
+  }
+
+  void post_warning(const std::string& message) {
+    post_to_observer([message](MediaObserver& target) { target.handle_media_warning(message); });
   }
 
   void post_to_observer(std::function<void(MediaObserver&)> notify) {
@@ -97,7 +101,7 @@ class AudioMedia final : public Media {
   }
 
   std::vector<std::string> warnings_;
-  bool has_microphone_;
+  bool is_source_live_;
   bool replaces_file_;
   EventLoop* loop_ = nullptr;
   /// Shared with posted tasks, which may run after `stop`.
@@ -127,6 +131,7 @@ Result<AudioStreams> open_audio_streams(const MediaOptions& options) {
     result = assign_stream(streams.source.stream,
                            open_audio_file_source(options.input_path, options.loops_input));
   } else if (!options.microphone.empty()) {
+    streams.is_source_live = true;
     streams.source.reopen = std::bind_front(open_microphone, options.microphone);
     result = assign_stream(streams.source.stream, streams.source.reopen(), warnings);
   }
@@ -139,15 +144,28 @@ Result<AudioStreams> open_audio_streams(const MediaOptions& options) {
   return result.map([&] { return std::move(streams); });
 }
 
+Result<AudioStreams> open_rtp_streams(const MediaOptions& options) {
+  Result<RtpPort::Streams> streams =
+      options.rtp_port ? options.rtp_port->open_streams()
+                       : RtpPort::open_ports(options.rtp_bridge, options.rtp_payload_type, 1)
+                             .and_then([](const auto& ports) { return ports[0]->open_streams(); });
+  return streams.map([](RtpPort::Streams& opened) {
+    return AudioStreams{.source = {std::move(opened.source)},
+                        .sink = {std::move(opened.sink)},
+                        .is_source_live = true};
+  });
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Media>> open_media(const MediaOptions& options) {
   if (!options.udp_bridge.empty()) {
-    return parse_bridge_addresses(options.udp_bridge).and_then(open_udp_bridge);
+    return open_udp_bridge(options.udp_bridge);
   }
-  return open_audio_streams(options).map([](AudioStreams streams) -> std::shared_ptr<Media> {
-    return std::make_shared<AudioMedia>(std::move(streams));
-  });
+  return (options.rtp_bridge.empty() ? open_audio_streams(options) : open_rtp_streams(options))
+      .map([](AudioStreams streams) -> std::shared_ptr<Media> {
+        return std::make_shared<AudioMedia>(std::move(streams));
+      });
 }
 
 }  // namespace roamlink

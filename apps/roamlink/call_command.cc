@@ -44,7 +44,7 @@ Result<MediaOptions> select_media(const CallCommandOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("--output '{}' would overwrite --input", media.output_path));
   }
-  if (!options.is_silent && media.udp_bridge.empty() && media.input_path.empty() &&
+  if (!options.is_silent && !has_bridge(media) && media.input_path.empty() &&
       media.output_path.empty()) {
     media.are_devices_optional = media.microphone.empty() && media.speaker.empty();
     select_default_audio_devices(media);
@@ -175,9 +175,10 @@ void add_call_command(CLI::App& app) {
                   "Record the received audio as .wav, .flac, .ogg or .opus")
       ->type_name("FILE")
       ->transform(make_absolute_path_transformer())
-      ->excludes("--udp-bridge", "--speaker");
+      ->excludes("--udp-bridge", "--rtp-bridge", "--speaker");
   command.add_flag("--silent", options->is_silent, "Send no frames and discard received ones")
-      ->excludes("--udp-bridge", "--input", "--output", "--microphone", "--speaker");
+      ->excludes("--udp-bridge", "--rtp-bridge", "--input", "--output", "--microphone",
+                 "--speaker");
   command
       .add_option("--deadline", options->deadline_ms,
                   "Drop frames that would take longer than this (default: 110)")

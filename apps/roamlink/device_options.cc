@@ -7,7 +7,8 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/certificate.h"
-#include "daemon/udp_bridge.h"
+#include "daemon/bridge_socket.h"
+#include "rtp/rtp_receiver.h"
 
 namespace roamlink {
 namespace {
@@ -152,18 +153,31 @@ void add_media_options(CLI::App& command, MediaOptions& options) {
       .add_option("--udp-bridge", options.udp_bridge,
                   "Send each datagram at LISTEN as a frame, and each received frame to FORWARD")
       ->type_name("LISTEN=FORWARD")
-      ->check(make_validator(parse_bridge_addresses));
+      ->check(make_validator(std::bind_front(parse_bridge_addresses, kUdpBridgeOption)));
+  command
+      .add_option(
+          "--rtp-bridge", options.rtp_bridge,
+          "Play the Opus RTP at LISTEN to a call, and send its audio as Opus RTP to FORWARD")
+      ->type_name("LISTEN=FORWARD")
+      ->check(make_validator(std::bind_front(parse_bridge_addresses, kRtpBridgeOption)))
+      ->excludes("--udp-bridge");
+  command
+      .add_option("--rtp-payload-type", options.rtp_payload_type,
+                  "The payload type of the RTP to FORWARD (default: 111)")
+      ->type_name("NUMBER")
+      ->transform(make_range_validator(kMinDynamicPayloadType, kMaxDynamicPayloadType))
+      ->needs("--rtp-bridge");
   command.add_option("--input", options.input_path, "Play this audio file to the peer")
       ->type_name("FILE")
       ->transform(make_absolute_path_transformer())
-      ->excludes("--udp-bridge");
+      ->excludes("--udp-bridge", "--rtp-bridge");
   command.add_flag("--loop", options.loops_input, "Repeat --input")->needs("--input");
   command.add_option("--microphone", options.microphone, "Capture from this ALSA device")
       ->type_name("DEVICE")
-      ->excludes("--udp-bridge", "--input");
+      ->excludes("--udp-bridge", "--rtp-bridge", "--input");
   command.add_option("--speaker", options.speaker, "Play on this ALSA device")
       ->type_name("DEVICE")
-      ->excludes("--udp-bridge");
+      ->excludes("--udp-bridge", "--rtp-bridge");
 }
 
 void select_default_audio_devices(MediaOptions& options) {

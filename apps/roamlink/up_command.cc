@@ -9,6 +9,8 @@ namespace {
 
 /// 100 years, which still fits twice in a Duration.
 constexpr double kMaxExpiryHours = 24.0 * 365 * 100;
+/// Each stream has two threads while it has a call.
+constexpr int kMaxRtpStreamCount = 256;
 
 struct UpOptions {
   DeviceOptions device;
@@ -57,7 +59,7 @@ Result<void> run_up(UpOptions options) {
   if (!options.device.is_json && !uses_audio(daemon) && daemon.answer_media.udp_bridge.empty()) {
     print_line("Answered calls are silent; --live connects the microphone and the speaker");
   }
-  if (!options.device.is_json && !daemon.answer_media.udp_bridge.empty() &&
+  if (!options.device.is_json && has_bridge(daemon.answer_media) &&
       daemon.allowed_callers.empty()) {
     print_line("The bridge only receives; --allow-caller names the devices that may hear it");
   }
@@ -147,15 +149,22 @@ void add_up_command(CLI::App& app) {
   add_time_reference_options(command, daemon);
   add_media_options(command, daemon.answer_media);
   command
+      .add_option(
+          "--rtp-streams", daemon.rtp_stream_count,
+          "Answer this many calls at once, each on further ports of --rtp-bridge (default: 8)")
+      ->type_name("COUNT")
+      ->transform(make_range_validator(1, kMaxRtpStreamCount))
+      ->needs("--rtp-bridge");
+  command
       .add_option("--record-dir", daemon.record_directory,
                   "Record each answered call as PEER-NUMBER.wav in this directory")
       ->type_name("DIR")
       ->transform(make_absolute_path_transformer())
-      ->excludes("--udp-bridge", "--microphone", "--speaker");
+      ->excludes("--udp-bridge", "--rtp-bridge", "--microphone", "--speaker");
   command
       .add_flag("--live", options->is_live,
                 "Connect answered calls to the default microphone and speaker")
-      ->excludes("--udp-bridge", "--input", "--record-dir");
+      ->excludes("--udp-bridge", "--rtp-bridge", "--input", "--record-dir");
   add_name_pattern_option(command, "--allow-caller", daemon.allowed_callers,
                           "Answer only these devices, also among a group's members; no caller "
                           "hears this device without it");

@@ -5,14 +5,10 @@
 
 #include "audio/opus_codec.h"
 #include "audio/sample_format.h"
-#include "wire/byte_io.h"
 
 namespace roamlink {
 namespace {
 
-constexpr unsigned kRtpVersion = 2;
-/// MAX_MISORDER of RFC 3550, appendix A.1. Covers 2 s of lost frames.
-constexpr std::uint16_t kMaxSequenceStep = 100;
 /// Frames are authenticated, so none is damaged on its way. An application may still send a rare
 /// frame of its own beside Opus.
 constexpr std::size_t kMaxMalformedCount = 3;
@@ -23,21 +19,11 @@ std::string_view describe_format(ForeignFormat format) {
   return format == ForeignFormat::kRtp ? "RTP packets" : "frames that are not Opus packets";
 }
 
-std::optional<FrameFormatChecker::RtpHeader> FrameFormatChecker::parse_rtp_header(
-    ByteView payload) {
-  ByteReader reader(payload);
-  const unsigned version = reader.read<std::uint16_t>() >> 14U;
-  const RtpHeader header{.sequence = reader.read<std::uint16_t>(),
-                         .timestamp = reader.read<std::uint32_t>(),
-                         .ssrc = reader.read<std::uint32_t>()};
-  return reader.is_valid() && version == kRtpVersion ? std::optional(header) : std::nullopt;
-}
-
 bool FrameFormatChecker::continues_rtp_stream(const RtpHeader& header) {
   const bool has_predecessor = std::ranges::any_of(rtp_headers_, [&](const RtpHeader& earlier) {
     const auto step = static_cast<std::uint16_t>(header.sequence - earlier.sequence);
     return header.ssrc == earlier.ssrc && header.timestamp != earlier.timestamp && step > 0 &&
-           step <= kMaxSequenceStep;
+           step <= kMaxRtpMisorder;
   });
   if (rtp_headers_.size() == kWindowSize) {
     rtp_headers_.pop_front();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string_view>
 
+#include "audio/rtp_packet.h"
 #include "roamlink/types.h"
 
 namespace roamlink {
@@ -30,13 +31,6 @@ class FrameFormatChecker {
   /// Holds two packets of each stream that a bridge interleaves, and their RTCP.
   static constexpr std::size_t kWindowSize = 16;
 
-  struct RtpHeader {
-    std::uint16_t sequence = 0;
-    std::uint32_t timestamp = 0;
-    std::uint32_t ssrc = 0;
-  };
-
-  [[nodiscard]] static std::optional<RtpHeader> parse_rtp_header(ByteView payload);
   /// Records `header`, and returns whether it follows an earlier one (RFC 3550, appendix A.1).
   bool continues_rtp_stream(const RtpHeader& header);
 

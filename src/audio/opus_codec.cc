@@ -74,11 +74,11 @@ std::vector<float> SpeechDecoder::decode_frame(ByteView packet) {
   return samples;
 }
 
-std::vector<float> SpeechDecoder::conceal_frame() {
-  std::vector<float> samples(kFrameSampleCount);
+std::vector<float> SpeechDecoder::conceal_frame(std::size_t sample_count) {
+  std::vector<float> samples(sample_count);
   if (opus_decode_float(decoder_.get(), nullptr, 0, samples.data(),
                         static_cast<int>(samples.size()), /*decode_fec=*/0) < 0) {
-    samples.assign(kFrameSampleCount, 0);
+    samples.assign(sample_count, 0);
   }
   return samples;
 }

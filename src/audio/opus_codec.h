@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "audio/sample_format.h"
 #include "roamlink/audio_types.h"
 #include "roamlink/types.h"
 
@@ -52,14 +53,17 @@ class SpeechEncoder {
 /// Returns the duration of `packet`, or nothing if it is malformed (RFC 6716, section 3.4).
 [[nodiscard]] std::optional<Duration> parse_opus_duration(ByteView packet);
 
+/// Concealment has faded to near silence after this time.
+inline constexpr std::chrono::milliseconds kMaxConcealedDuration{100};
+
 /// Decodes Opus packets of any duration and channel count.
 class SpeechDecoder {
  public:
   SpeechDecoder();
   /// Returns the samples of `packet`. A malformed packet yields one concealed frame.
   [[nodiscard]] std::vector<float> decode_frame(ByteView packet);
-  /// Returns 20 ms extrapolated from the preceding frames.
-  [[nodiscard]] std::vector<float> conceal_frame();
+  /// Extrapolates from the preceding frames. Precondition: `sample_count` is a multiple of 2.5 ms.
+  [[nodiscard]] std::vector<float> conceal_frame(std::size_t sample_count = kFrameSampleCount);
 
  private:
   std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder_;

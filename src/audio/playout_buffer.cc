@@ -17,8 +17,7 @@ constexpr Duration kDeadlineMargin = milliseconds(30);
 constexpr Duration kContiguousAdvance = milliseconds(60);
 /// Concealment ends on the frame boundary that is nearest to the next frame's target time.
 constexpr Duration kConcealedAdvance = kFrameDuration / 2;
-/// Opus concealment has faded to near silence after 100 ms.
-constexpr int kMaxConcealedFrameCount = 5;
+constexpr int kMaxConcealedFrameCount = kMaxConcealedDuration / kFrameDuration;
 /// Above the longest deadline at 2.5 ms per frame. Bounds memory if the sink stalls.
 constexpr std::size_t kMaxQueuedFrameCount = 1024;
 /// Covers the time by which a frame may play before its deadline.

@@ -1,0 +1,1 @@
+roamlink_add_test(rtp roamlink_daemon)
