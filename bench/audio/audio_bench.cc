@@ -5,6 +5,7 @@
 #include <cmath>
 #include <string>
 
+#include "audio/rtp_packet.h"
 #include "audio_api/call_audio.h"
 
 namespace roamlink {
@@ -53,9 +54,18 @@ void measure_mixing(benchmark::State& state) {
   }
 }
 
+/// The argument is the size of the payload.
+void measure_rtp_parsing(benchmark::State& state) {
+  const Bytes datagram = encode_rtp_packet({{}, Bytes(state.range(0))});
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(parse_rtp_packet(datagram));
+  }
+}
+
 const std::vector<std::vector<std::int64_t>> kRatesAndBlocks{{16'000, 48'000, 192'000}, {20, 100}};
 BENCHMARK(measure_writing)->ArgsProduct(kRatesAndBlocks)->Unit(benchmark::kMicrosecond);
 BENCHMARK(measure_reading_silence)->ArgsProduct(kRatesAndBlocks)->Unit(benchmark::kMicrosecond);
+BENCHMARK(measure_rtp_parsing)->Arg(80)->Arg(65'000);
 BENCHMARK(measure_mixing)->Arg(1)->Arg(4)->Arg(63)->Unit(benchmark::kMicrosecond);
 
 }  // namespace
