@@ -1,7 +1,11 @@
-"""Measures `up --rtp-bridge` on loopback: its CPU time, and whether real senders' tones stay whole."""
+"""Measures `--rtp-bridge` on loopback: its delay, its CPU time, and whether tones stay whole."""
 
+import ctypes
+import itertools
 import shlex
 import signal
+import statistics
+import struct
 import tempfile
 import time
 from pathlib import Path
@@ -10,10 +14,12 @@ import numpy as np
 
 from lab.loopback import LoopbackPool, find_free_ports
 from lab.process import wait_until
+from lab.speech import OPUS_APPLICATION_VOIP
 
 DURATION_S = 10
 SAMPLE_RATE = 48_000
 FRAME_SAMPLE_COUNT = 960
+RTP_HEADER = struct.Struct(">BBHII")
 TONE_HZ = 400
 TONE_LEVEL = 0.25
 FFMPEG = (
@@ -67,7 +73,46 @@ def measure_case(directory: Path, call_count: int, sender: str) -> str:
     return f"{cpu_s / DURATION_S:.1%} of a core, {damaged_count} of {frame_count} frames damaged"
 
 
+def measure_delays_ms(directory: Path) -> list[float]:
+    """Return the times from a loud packet at one bridge to the first loud one from the peer's."""
+    opus = ctypes.CDLL("libopus.so.0")
+    encoder = ctypes.create_string_buffer(opus.opus_encoder_get_size(1))
+    decoder = ctypes.create_string_buffer(opus.opus_decoder_get_size(1))
+    opus.opus_encoder_init(encoder, SAMPLE_RATE, 1, OPUS_APPLICATION_VOIP)
+    opus.opus_decoder_init(decoder, SAMPLE_RATE, 1)
+    tone = 2**14 * np.sin(2 * np.pi * TONE_HZ * np.arange(FRAME_SAMPLE_COUNT) / SAMPLE_RATE)
+    buffer = ctypes.create_string_buffer(2 * FRAME_SAMPLE_COUNT)
+    delays_ms, click_time = [], None
+    with LoopbackPool(directory) as pool:
+        pool.start_servers()
+        near, far = pool.create_bridge(), pool.create_bridge()
+        pool.add_device("bob").start_up(far.option.replace("udp", "rtp"), "--rtp-streams=1")
+        pool.add_device("alice").start_call("bob", near.option.replace("udp", "rtp"))
+        start_time = time.monotonic()
+        for index in range(50 * DURATION_S):
+            while (timeout_s := start_time + index / 50 - time.monotonic()) > 0:
+                for datagram in itertools.islice(far.iterate_frames(timeout_s), 1):
+                    payload = datagram[RTP_HEADER.size :]
+                    opus.opus_decode(decoder, payload, len(payload), buffer, FRAME_SAMPLE_COUNT, 0)
+                    if click_time and np.frombuffer(buffer.raw, np.int16).max() > 2**12:
+                        delays_ms.append(1000 * (time.monotonic() - click_time))
+                        click_time = None
+            is_click = index % 25 == 24
+            samples = (tone * is_click).astype(np.int16).tobytes()
+            size = opus.opus_encode(encoder, samples, FRAME_SAMPLE_COUNT, buffer, len(buffer))
+            header = RTP_HEADER.pack(0x80, 111, index, index * FRAME_SAMPLE_COUNT, 1)
+            near.send_frame(header + buffer.raw[:size])
+            click_time = time.monotonic() if is_click else click_time
+    return delays_ms
+
+
 def main() -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        delays_ms = measure_delays_ms(Path(directory))
+    median_ms = statistics.median(delays_ms)
+    print(
+        f"RTP to RTP: median {median_ms:.0f} ms, max {max(delays_ms):.0f} ms, of {len(delays_ms)}"
+    )
     for name, call_count, sender in CASES:
         with tempfile.TemporaryDirectory() as directory:
             result = measure_case(Path(directory), call_count, sender)
