@@ -54,6 +54,7 @@ class FrameReceiver {
   [[nodiscard]] CallState* find_unreported_call() const;
   [[nodiscard]] TimePoint get_report_time(const CallState& call) const;
   void mark_feedback(std::optional<PathId> path, TimePoint now);
+  void count_late_packets(TimePoint now);
   void report_overdue_frame(TimePoint now);
 
   const InputClock& input_clock_;
@@ -69,6 +70,8 @@ class FrameReceiver {
   LinkId largest_number_link_{};
   LinkId frame_link_{};  ///< Of the newest frame.
   bool is_frame_relayed_ = false;
+  bool is_late_ = false;  ///< The newest frame, apart from its wait for packing.
+  int late_packet_count_ = 0;  ///< Consecutive. Saturates.
   State state_ = State::kSilent;
   std::optional<PathId> direct_path_;         ///< Back to the source of unreported direct frames.
   absl::InlinedVector<Arrival, 1> arrivals_;  ///< The newest packets with frames, oldest first.

@@ -101,6 +101,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
   needs.has_moved = now - move_time_ < kMinMoveInterval;
+  needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
@@ -126,6 +127,11 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   const Feedback& feedback = *payload.feedback;
   reported_margin_ = feedback.deadline_margin;
   if (feedback.packing_slack) {
+    // One report may be of one delayed packet.
+    if (feedback.packing_slack == Duration{} && reported_slack_ == Duration{}) {
+      const std::optional<PathSnapshot> primary = find_primary(now);
+      if (primary && !primary->is_congested) late_time_ = now;
+    }
     reported_slack_ = feedback.packing_slack;
     feedback_time_ = now;
   }

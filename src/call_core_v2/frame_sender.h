@@ -71,6 +71,7 @@ class FrameSender {
   Duration reported_margin_{};
   std::optional<Duration> reported_slack_;
   TimePoint feedback_time_ = kDistantPast;
+  TimePoint late_time_ = kDistantPast;  ///< See `StreamNeeds::has_late_frames`.
 };
 
 }  // namespace roamlink::v2

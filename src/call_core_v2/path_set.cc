@@ -19,6 +19,8 @@ constexpr Duration kMeterLifetime = 10s;
 // A challenge that is unanswered for this long may have been answered to a former NAT mapping.
 constexpr Duration kPeerOverdueAge = 80ms;
 constexpr Duration kStepTolerance = 8ms;
+// The interval of keepalives, and a few attempts.
+constexpr Duration kSilentDoubtDuration = 10s;
 // Covers two satellite hops in each direction.
 constexpr Duration kChallengeLifetime = 3s;
 constexpr std::size_t kMaxChallengeCount = 128;
@@ -159,8 +161,7 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
     path->lost_packet_count += answer->sent_count - answer->received_count;
   }
   if (report.listener) metrics_.set_peer_status(*report.listener, now);
-  ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time,
-                        flow.get_handover_time());
+  ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
   if (report.is_undeliverable) {
     mark_suspect(*path, now);
     path->answer_time = now;
@@ -360,7 +361,8 @@ ChallengeToken PathSet::create_challenge(PathId id, TimePoint now) {
   const bool is_peer_overdue = !challenges_.empty() &&
                                challenges_.back().sent.send_time > answer_time_ &&
                                now - challenges_.back().sent.send_time > kPeerOverdueAge;
-  if (is_peer_overdue && demand_.has_media()) links_.verify_mappings(now);
+  // A silent connection asks only at first, since its peer may be gone for long.
+  if (is_peer_overdue && (demand_.has_media() || now - answer_time_ < kSilentDoubtDuration)) links_.verify_mappings(now);
   const auto token = generate_random<ChallengeToken>(context_.random);
   challenges_.push_back({token, {id, now}});
   checks_.record_check(id, /*is_probe=*/false, now);

@@ -28,6 +28,8 @@ constexpr int kQueueJitterFactor = 3;
 constexpr Duration kMinMeasurementInterval = 100ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
+// Half of an RTT can be this far from the one-way delay, so a path with less slack may be late.
+constexpr Duration kDelayUncertainty = 15ms;
 // A LAN or mesh has bytes to spare. Two repeats cover a burst of 40 ms.
 constexpr float kMaxLocalLossRatio = 0.01F;
 constexpr std::uint8_t kLocalRepeatCount = 2;
@@ -36,7 +38,8 @@ constexpr std::uint8_t kLocalRepeatCount = 2;
 enum class Health : std::uint8_t {
   kTimely,
   kShortage,
-  kSlow,
+ kMarginal,
+ kSlow,
   kSpeculative,
   kUndeliverable,
   kSuspect,
@@ -64,6 +67,11 @@ class PathSelection {
   PathSelection(std::span<const PathSnapshot> paths, std::span<const LinkSnapshot> links,
                 const StreamNeeds& needs, std::optional<PathId> current)
       : paths_(paths), links_(links), needs_(needs), current_(current) {
+    for (const PathSnapshot& path : paths) {
+      const bool is_costly = path.kind == PathKind::kDirect && path.is_contended && !needs.has_late_frames;
+      if (path.may_send_media && !is_suspect(path) && !path.is_speculative && !is_costly)
+        least_delay_ = std::min(least_delay_, path.base_delay + path.queue_delay);
+    }
     const PathSnapshot* relayed = find_best([](const PathSnapshot& path) {
       return path.kind == PathKind::kRelayed && !is_suspect(path);
     });
@@ -163,7 +171,15 @@ class PathSelection {
     if (path.state == PathState::kSuspect) return Health::kSuspect;
     if (path.is_speculative) return Health::kSpeculative;
     if (get_slack(path, needs_) < Duration{}) return Health::kSlow;
+    if (is_marginal(path)) return Health::kMarginal;
     return path.has_shortage && needs_.has_low_priority ? Health::kShortage : Health::kTimely;
+  }
+
+  /// Returns whether `path` may be late while another is faster, whatever that one costs.
+  [[nodiscard]] bool is_marginal(const PathSnapshot& path) const {
+    const Duration min_slack = needs_.has_late_frames ? 2 * kDelayUncertainty : kDelayUncertainty;
+    const Duration tolerance = path.id == current_ ? kSwitchMargin / 2 : kSwitchMargin / 4;
+    return needs_.deadline - path.base_delay < min_slack && path.base_delay - tolerance > least_delay_;
   }
 
   /// A direct path may spend a third of its slack to spare the relay.
@@ -194,6 +210,7 @@ class PathSelection {
   const StreamNeeds& needs_;
   std::optional<PathId> current_;
   std::optional<Duration> relayed_cost_;  ///< Of the best relayed path that may work.
+  Duration least_delay_ = Duration::max();  ///< Of the paths that may work.
   bool has_relayed_slack_ = false;
 };
 
@@ -226,12 +243,15 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool is_confirmed = primary.state == PathState::kUsable;
   const bool is_local = primary.kind == PathKind::kLocal;
   const LinkSnapshot* standby = selection.find_standby_link(primary);
+  const bool has_standby_room =
+      standby != nullptr &&
+      (standby->takes_copies || (needs.has_late_frames && !standby->uplink.is_congested));
   if (const PathSnapshot* local = is_local ? selection.find_local_standby(primary) : nullptr) {
     const bool has_room = !local->is_congested && is_rescue_slow(primary, *local, needs, tuning);
     if (!is_confirmed || sends_steady_copy(needs, tuning, has_room)) add_copy(local);
   } else if (standby != nullptr &&
              (!is_confirmed ||
-              sends_steady_copy(needs, tuning, standby->takes_copies && !is_local))) {
+              sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
   // A relay on the primary's own link replaces a failed relay, or reaches the listener's standby.

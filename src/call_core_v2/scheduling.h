@@ -31,6 +31,8 @@ struct StreamNeeds {
   bool has_low_priority = false;
   /// The frames have recently left a direct path, and a lower cost alone does not move them again.
   bool has_moved = false;
+  /// The listener has found frames late that met no queue, so the estimates are too low.
+  bool has_late_frames = false;
   /// The frames also go to other listeners, in shared packets if they take a relay.
   bool prefers_fan_out = false;
   std::uint64_t sequence_offset = 0;  ///< See MemberCall.

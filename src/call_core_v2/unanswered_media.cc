@@ -44,8 +44,7 @@ void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_tim
   }
 }
 
-void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
-                                TimePoint) {
+void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time) {
   // The echoed packet itself may be the oldest unanswered one, with an age of 0.
   const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
   for (Record& record : records_) {

@@ -54,8 +54,7 @@ class MediaLedger {
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
   /// Applies what `relay` knew of the links when the packet of `send_time` arrived.
-  void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
-                     TimePoint = {});
+  void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time);
   /// Forgets media that is older than the proof that any relay requires.
   void remove_expired_records(TimePoint now);
 
