@@ -20,6 +20,8 @@ constexpr Duration kMaxFailoverDuration = 300ms;
 constexpr std::size_t kMaxPackedFrameCount = 3;
 // Three samples for the estimator of a direct path, between those of its relayed copies.
 constexpr std::size_t kDirectArrivalCount = 6;
+// This many consecutive late packets are more than jitter.
+constexpr int kLatePacketCount = 2;
 // A deadline margin that exceeds the usual one by less is not worth its bytes.
 constexpr Duration kMinReportedMarginExcess = 3ms;
 
@@ -69,11 +71,22 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
 
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
-  min_slack_ =
-      std::min(min_slack_, timing.expiry_time - (input_clock_.get_arrival_time(now) - frame.age));
+  const Duration slack = timing.expiry_time - (input_clock_.get_arrival_time(now) - frame.age);
+  min_slack_ = std::min(min_slack_, slack);
+  is_late_ = slack < 1ms;
   if (clock_.needs_round_trip(timing.expiry_time - now)) check_time_ = now;
   feedback_time_ = std::min(feedback_time_, get_report_time(*call));
   return call;
+}
+
+void FrameReceiver::count_late_packets(TimePoint now) {
+  late_packet_count_ = is_late_ ? std::min(late_packet_count_ + 1, 2 * kLatePacketCount + 1) : 0;
+  if (late_packet_count_ == 0 || late_packet_count_ % kLatePacketCount != 0) return;
+  const LinkSnapshot* link = links_.find_snapshot(frame_link_);
+  if (link == nullptr || link->downlink.is_congested || !clock_.is_bounded()) return;
+  // The speaker needs two reports.
+  feedback_time_ = now;
+  if (is_frame_relayed_) links_.record_late_frames(now);
 }
 
 void FrameReceiver::expect_next_packet(const CallState& call, const RealtimePayload& payload,
@@ -102,6 +115,7 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
     frame_link_ = packet.link;
     is_frame_relayed_ = packet.relay.has_value();
     expect_next_packet(*newest_call, payload, now);
+    count_late_packets(now);
   }
   if (packet.source) {
     direct_path_ = reverse_path;
@@ -173,6 +187,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   }
   if (links_.find_snapshot(frame_link_) != nullptr)
     links_.get_monitor(frame_link_).record_overdue_frame(now);
+  links_.verify_mappings(now);
   // Either end of the direct path may have failed, so the report leaves on its link and on another.
   // A relay reaches any link of the peer.
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);

@@ -114,7 +114,7 @@ void LinkTable::update_ranking(TimePoint now) {
                                        !is_unrouted_bridge(link->config, reachability),
                        .has_reached_pool = link->monitor.has_reached_pool(),
                        .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
-                       .is_metered = link->config.is_metered});
+                       .is_metered = link->config.is_metered && now - late_time_ >= kLateFrameMemory});
   }
   rank_links(ranking, incumbent_);
 

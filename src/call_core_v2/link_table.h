@@ -13,6 +13,10 @@
 
 namespace roamlink::v2 {
 
+/// After late frames, speed counts more than cost for this long. Once the faster path or a copy is
+/// in use, nothing shows whether the cheaper one is still too slow.
+inline constexpr Duration kLateFrameMemory = 5min;
+
 /// The time that the far end of a link may take to answer.
 inline constexpr Duration kAnswerMargin = 4ms;
 
@@ -56,6 +60,8 @@ class LinkTable {
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
   /// Has each link's bindings checked, because a peer that should be heard is not. Rate-limited.
   void verify_mappings(TimePoint now);
+  /// Lets a metered standby take copies, because relayed frames are late without them.
+  void record_late_frames(TimePoint now) { late_time_ = now; }
   /// Withdraws `source` from the egress of every link.
   void remove_source(PacketSource& source);
 
@@ -132,6 +138,7 @@ class LinkTable {
   std::size_t connection_count_ = 0;
   bool has_calls_ = false;
   TimePoint advance_time_;
+  TimePoint late_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock, as last applied.
   TimePoint snapshot_expiry_time_ = kNever;
 };
