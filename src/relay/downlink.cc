@@ -206,9 +206,9 @@ void Downlink::handle_probe(const Packet& probe, const Context& context) {
   const TimePoint now = context.now;
   input_time_ = now;
   for (const Binding* binding : select_links(probe, context).selected) {
-    // No trailer can request a report.
+    // The listener reports this relay's own media, but only a proof can answer a handover.
     const bool is_answer_due =
-        get_unanswered_time(*binding, probe) != kNever &&
+        !binding->hop->has_unanswered_media() && get_unanswered_time(*binding, probe) != kNever &&
         binding->hop->is_answer_due(get_suspension_time(*binding, probe, now), now);
     if (is_answer_due || needs_proof(*binding, probe, now)) request_proof(*binding, context);
   }

@@ -52,6 +52,7 @@ class HopLink {
   /// Records a packet that is sent at `now`, and returns its trailer.
   HopTrailer record_packet(bool has_media, bool requests_report, Duration interval, TimePoint now);
 
+  [[nodiscard]] bool has_unanswered_media() const { return unanswered_time_ != kNever; }
   /// Returns the send time of the oldest media that is unanswered here or in `handover`, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time(LinkId link, const HandoverRecord& handover) const;
   [[nodiscard]] Duration get_unanswered_timeout(bool allows_long_timeout) const;

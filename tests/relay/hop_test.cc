@@ -272,6 +272,17 @@ TEST_F(HopTest, AHandoverSuspendsALinkForItsFlowUntilTheLinkAnswers) {
   EXPECT_THAT(send_voice().links, SizeIs(2));
 }
 
+TEST_F(HopTest, AProbeCausesAProofOnlyIfNoReportWillAnswer) {
+  confirm_links();
+  send_voice();
+  now_ += 270ms;
+  EXPECT_THAT(send_packet({}).proof_requests, IsEmpty());
+  report_link(kWifi);
+  now_ += 10ms;
+  flow_.handover = {.unanswered_age = 280ms};
+  EXPECT_THAT(send_packet({}).proof_requests, ElementsAre(kWifi));
+}
+
 TEST_F(HopTest, AnOvertakenHandoverDoesNotReplaceANewerOne) {
   now_ += 1s;
   flow_.handover = {.unanswered_age = 4ms};
