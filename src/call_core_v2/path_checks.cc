@@ -22,8 +22,6 @@ constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 4s;
 // On a contended link, whose queue may be all that delays the answers.
 constexpr Duration kMinContendedProbeInterval = 500ms;
-// Likewise, direct paths are sought there only after a relay has been silent for this long.
-constexpr Duration kContendedRelayOutage = 1s;
 // A direct path that would replace the primary, but is suspended, is challenged this often.
 constexpr Duration kAdoptionInterval = 1s;
 constexpr Duration kMaxSingleChallengeRtt = 120ms;
@@ -49,17 +47,15 @@ auto rank_pair(const Path& path, TimePoint now) {
 PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   Situation situation{.now = now,
                       .needs_direct_path = true,
+ .is_contended = metrics_.is_contended(now),
                       .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
                       .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
   for (const Path& path : table_.get_paths()) {
     const PathState state = metrics_.get_state(path, now);
     situation.has_usable_path |= state == PathState::kUsable;
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
-    const bool may_work =
-        path.origin == PathOrigin::kCandidate && metrics_.is_link_up(path.link) &&
-        (state != PathState::kFailed ||
-         (metrics_.is_contended(now) &&
-          now - std::max(path.suspect_time, path.answer_time) < kContendedRelayOutage));
+    const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
+                          metrics_.is_link_up(path.link);
     situation.needs_direct_path =
         !may_work || (demand_.min_deadline != Duration{} &&
                       metrics_.get_base_delay(path) + kDeadlineMargin > demand_.min_deadline);
@@ -85,16 +81,23 @@ void PathChecks::plan_checks(TimePoint now) {
       const bool can_wait = path.state == PathState::kFailed && situation.has_usable_path;
       due_checks_.push_back({path.id, can_wait ? Priority::kUpkeep : Priority::kRecovery, true});
     } else {
-      // The checks of all listeners of a group would fill a thin link.
-      const bool can_wait =
-          demand_.prefers_fan_out && situation.has_usable_path && path.kind != PathKind::kLocal;
-      const bool is_urgent =
-          !can_wait && (situation.had_media || path.is_triggered || path.has_lease(now));
-      add_challenge(path, is_urgent ? Priority::kRecovery : Priority::kUpkeep, now);
+      add_challenge(path, select_priority(path, situation), now);
     }
   }
   if (demand_.activity != Activity::kIdle) plan_exploration(now);
   if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
+}
+
+Priority PathChecks::select_priority(const Path& path, const Situation& situation) const {
+  const bool has_lease = path.has_lease(situation.now);
+  if (path.kind != PathKind::kLocal) {
+    // Many devices that search at once fill a contended link, and make its relays look dead.
+    if (situation.is_contended && !has_lease && !path.is_triggered && metrics_.is_link_up(path.link))
+      return Priority::kExploration;
+    // The checks of all listeners of a group would fill a thin link.
+    if (demand_.prefers_fan_out && situation.has_usable_path) return Priority::kUpkeep;
+  }
+  return situation.had_media || path.is_triggered || has_lease ? Priority::kRecovery : Priority::kUpkeep;
 }
 
 void PathChecks::record_check(PathId path, bool is_probe, TimePoint now) {
@@ -115,14 +118,13 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
     if (!demand_.has_media() || (situation.has_usable_path && !metrics_.is_link_up(path.link)))
       return kNever;
     const Duration outage = std::max(request_time - path.suspect_time, Duration{});
-    const bool is_contended = metrics_.is_contended(situation.now);
     // Beside a path that works, a contended link needs one standby relay and no more.
-    if (is_contended && situation.has_usable_path &&
+    if (situation.is_contended && situation.has_usable_path &&
         metrics_.find_relayed_path(path.link, situation.now) != &path) {
       return kNever;
     }
     return request_time + std::clamp(outage / 4,
-                                     is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
+                                     situation.is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
                                      kMaxProbeInterval);
   }
   // Only a relay's reports measure an uplink, also while its media is direct.

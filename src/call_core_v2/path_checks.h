@@ -51,12 +51,14 @@ class PathChecks {
   struct Situation {
     TimePoint now;
     bool needs_direct_path = false;  ///< No relay answers, or none meets the deadline.
+    bool is_contended = false;
     bool has_usable_path = false;
     bool had_media = false;  ///< Recently enough that more is likely.
     const Path* primary = nullptr;
   };
 
   [[nodiscard]] Situation assess_situation(TimePoint now) const;
+  [[nodiscard]] Priority select_priority(const Path& path, const Situation& situation) const;
   /// These return `kNever` if the path needs no check.
   [[nodiscard]] TimePoint get_probe_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_challenge_time(const Path& path, const Situation& situation) const;
