@@ -155,14 +155,14 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
     check_time_ = now;
     if (!path) path = paths_.find_control_path(now);
     if (const auto snapshot = path ? paths_.find_snapshot(*path, now) : std::nullopt)
-      rtt_ = 2 * snapshot->base_delay;
+      rtt_ = 2 * (snapshot->base_delay + snapshot->queue_delay);
   }
   const std::uint32_t index = attempt_count_++;
   if (path) return builder_.mark_field(DueField::kLivenessCheck, *path, priority, now);
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);
   // PathSet retries the direct paths over the Internet by itself, though more rarely.
   const auto is_direct = [priority](const PathSnapshot& each) {
-    return priority == Priority::kRecovery ? !is_relayed(each) : each.kind == PathKind::kLocal;
+    return priority == Priority::kRecovery && !each.is_contended ? !is_relayed(each) : each.kind == PathKind::kLocal;
   };
   for (const std::optional<PathId> each :
        {select_in_turn(paths, index, is_relayed), select_in_turn(paths, index, is_direct)}) {
