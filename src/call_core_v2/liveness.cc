@@ -162,7 +162,8 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);
   // PathSet retries the direct paths over the Internet by itself, though more rarely.
   const auto is_direct = [priority](const PathSnapshot& each) {
-    return priority == Priority::kRecovery && !each.is_contended ? !is_relayed(each) : each.kind == PathKind::kLocal;
+    return priority == Priority::kRecovery && !each.is_contended ? !is_relayed(each)
+                                                                 : each.kind == PathKind::kLocal;
   };
   for (const std::optional<PathId> each :
        {select_in_turn(paths, index, is_relayed), select_in_turn(paths, index, is_direct)}) {

@@ -47,7 +47,7 @@ auto rank_pair(const Path& path, TimePoint now) {
 PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   Situation situation{.now = now,
                       .needs_direct_path = true,
- .is_contended = metrics_.is_contended(now),
+                      .is_contended = metrics_.is_contended(now),
                       .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
                       .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
   for (const Path& path : table_.get_paths()) {
@@ -92,12 +92,14 @@ Priority PathChecks::select_priority(const Path& path, const Situation& situatio
   const bool has_lease = path.has_lease(situation.now);
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a contended link, and make its relays look dead.
-    if (situation.is_contended && !has_lease && !path.is_triggered && metrics_.is_link_up(path.link))
+    if (situation.is_contended && !has_lease && !path.is_triggered &&
+        metrics_.is_link_up(path.link))
       return Priority::kExploration;
     // The checks of all listeners of a group would fill a thin link.
     if (demand_.prefers_fan_out && situation.has_usable_path) return Priority::kUpkeep;
   }
-  return situation.had_media || path.is_triggered || has_lease ? Priority::kRecovery : Priority::kUpkeep;
+  return situation.had_media || path.is_triggered || has_lease ? Priority::kRecovery
+                                                               : Priority::kUpkeep;
 }
 
 void PathChecks::record_check(PathId path, bool is_probe, TimePoint now) {
@@ -125,9 +127,10 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
         metrics_.find_relayed_path(path.link, situation.now) != &path) {
       return kNever;
     }
-    return request_time + std::clamp(outage / 4,
-                                     situation.is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
-                                     kMaxProbeInterval);
+    return request_time +
+           std::clamp(outage / 4,
+                      situation.is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
+                      kMaxProbeInterval);
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
   const Path* primary = situation.primary;
