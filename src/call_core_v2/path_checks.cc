@@ -20,11 +20,13 @@ constexpr Duration kFinalReportDelay = 400ms;
 // A relayed path that does not answer is probed after a quarter of its outage, within these bounds.
 constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 4s;
-// On a contended link, whose queue may be all that delays the answers.
-constexpr Duration kMinContendedProbeInterval = 500ms;
+// On a crowded link, whose queue may be all that delays the answers.
+constexpr Duration kMinCrowdedProbeInterval = 500ms;
 // A direct path that would replace the primary, but is suspended, is challenged this often.
 constexpr Duration kAdoptionInterval = 1s;
 constexpr Duration kMaxSingleChallengeRtt = 120ms;
+// One lost report makes the primary suspect for less than this.
+constexpr Duration kRescueDelay = 50ms;
 // A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
 constexpr Duration kMinMappingLifetime = 20s;
 // A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
@@ -47,7 +49,7 @@ auto rank_pair(const Path& path, TimePoint now) {
 PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   Situation situation{.now = now,
                       .needs_direct_path = true,
-                      .is_contended = metrics_.is_contended(now),
+                      .is_crowded = metrics_.is_crowded(now),
                       .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
                       .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
   for (const Path& path : table_.get_paths()) {
@@ -91,8 +93,9 @@ void PathChecks::plan_checks(TimePoint now) {
 Priority PathChecks::select_priority(const Path& path, const Situation& situation) const {
   const bool has_lease = path.has_lease(situation.now);
   if (path.kind != PathKind::kLocal) {
-    // Many devices that search at once fill a contended link, and make its relays look dead.
-    if (situation.is_contended && !has_lease && !path.is_triggered &&
+    // Many devices that search at once fill a crowded link, and make its relays look dead.
+    const bool may_be_open = situation.now - path.answer_time < kMinMappingLifetime;
+ if (situation.is_crowded && !may_be_open && !path.is_triggered &&
         metrics_.is_link_up(path.link))
       return Priority::kExploration;
     // The checks of all listeners of a group would fill a thin link.
@@ -122,14 +125,14 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
          (!metrics_.is_link_up(path.link) || metrics_.has_relay_failed(path, situation.now))))
       return kNever;
     const Duration outage = std::max(request_time - path.suspect_time, Duration{});
-    // Beside a path that works, a contended link needs one standby relay and no more.
-    if (situation.is_contended && situation.has_usable_path &&
+    // Beside a path that works, a crowded link needs one standby relay and no more.
+    if (situation.is_crowded && situation.has_usable_path &&
         metrics_.find_relayed_path(path.link, situation.now) != &path) {
       return kNever;
     }
     return request_time +
            std::clamp(outage / 4,
-                      situation.is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
+                      situation.is_crowded ? kMinCrowdedProbeInterval : kMinProbeInterval,
                       kMaxProbeInterval);
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
@@ -167,7 +170,7 @@ TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situ
     return get_renewal_time(path, situation);
   const bool is_in_round = path.challenge_count > 0 && path.challenge_count < kRoundSize;
   const bool is_in_use = path.has_lease(situation.now) && path.has_unanswered_media();
-  if (!(is_in_round && is_in_use) && !is_needed(path, situation)) return kNever;
+  if (!(is_in_round && is_in_use) && !is_needed(path, situation)) return get_rescue_time(path, situation);
   // While media flows elsewhere, one response leaves a slow path no time for its first feedback.
   if (path.challenge_count == 1 && path.base_rtt > kMaxSingleChallengeRtt && demand_.has_media() &&
       !metrics_.may_send_media(path, situation.now)) {
@@ -186,18 +189,28 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
            (path.traffic->meter ? Duration{} : path.latest_rtt);
   }
   const bool is_in_use = path.traffic && situation.now - path.traffic->media_time < kMediaMemory;
-  if (!is_in_use && !is_needed(path, situation)) return time;
+  if (!is_in_use && !is_needed(path, situation)) return std::min(time, get_rescue_time(path, situation));
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
     if (demand_.activity == Activity::kTransferring || primary == nullptr ||
         primary->is_in_doubt()) {
       time = std::min(time, path.check_time + kMinProbeInterval);
-    } else if (path.kind < primary->kind) {
+    } else if (path.kind < primary->kind && (path.kind == PathKind::kLocal || !metrics_.is_contended(situation.now))) {
       time = std::min(time, path.check_time + kAdoptionInterval);
     }
   }
   return std::min(time, path.lease_time + kRenewalInterval);
+}
+
+TimePoint PathChecks::get_rescue_time(const Path& path, const Situation& situation) const {
+  const Path* primary = situation.primary;
+  if (demand_.activity != Activity::kTalking || primary == nullptr || !primary->is_in_doubt() ||
+      situation.now - path.answer_time > kMinMappingLifetime || path.challenge_count >= kRoundSize ||
+      (path.has_lease(situation.now) && metrics_.is_ready(path, situation.now))) {
+    return kNever;
+  }
+  return std::max(primary->suspect_time + kRescueDelay, path.check_time + kMinProbeInterval);
 }
 
 TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situation) const {
@@ -217,8 +230,8 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
   if (path.priority != PairPriority::kHigh && path.kind != PathKind::kLocal) {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
       return false;
-    // A contended link carries its voice through a relay, and spends nothing on direct paths.
-    if (!metrics_.is_known_uncontended(path.link, situation.now) &&
+    // A crowded link carries its voice through a relay, and spends nothing on direct paths.
+    if (!metrics_.is_known_uncrowded(path.link, situation.now) &&
         demand_.activity != Activity::kTransferring)
       return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {

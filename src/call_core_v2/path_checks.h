@@ -51,7 +51,7 @@ class PathChecks {
   struct Situation {
     TimePoint now;
     bool needs_direct_path = false;  ///< No relay answers, or none meets the deadline.
-    bool is_contended = false;
+    bool is_crowded = false;
     bool has_usable_path = false;
     bool had_media = false;  ///< Recently enough that more is likely.
     const Path* primary = nullptr;
@@ -68,6 +68,9 @@ class PathChecks {
                                           TimePoint now) const;
   /// Returns the time for a path that has a lease, or media that is unanswered.
   [[nodiscard]] TimePoint get_renewal_time(const Path& path, const Situation& situation) const;
+  /// Returns the time for a path that is otherwise not needed, but has worked recently and can
+  /// replace a primary that is in doubt.
+  [[nodiscard]] TimePoint get_rescue_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_retry_time(const Path& path, const Situation& situation) const;
   /// Returns whether the connection keeps or seeks a lease for the direct `path`.
   [[nodiscard]] bool is_needed(const Path& path, const Situation& situation) const;
