@@ -32,6 +32,7 @@ struct CompletedHandshake {
   /// The route of the peer's handshake message, unless it came through a relay.
   std::optional<Route> direct_route;
   std::uint64_t features = 0;  ///< The bits that both ends have listed.
+  std::optional<ServerId> live_relay;  ///< A home of the peer that answered during the handshake.
   bool is_responder = false;
 };
 

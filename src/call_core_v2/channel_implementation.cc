@@ -63,6 +63,7 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
   paths_.set_peer_candidates(std::move(handshake.paths.peer_candidates), now);
   if (const std::optional<Route>& route = handshake.direct_route)
     paths_.add_hint(route->remote, route->link);
+  if (handshake.live_relay) paths_.prefer_relay(*handshake.live_relay, now);
 }
 
 void Channel::Implementation::apply_local_changes(TimePoint now) {

@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint8_t kReportCopyCount = 2;
 // Stands for the handshake's response. It answers no challenge, so it grants no lease.
 constexpr ChallengeToken kHandshakeToken{0};
-// A longer round trip may be that of a repeated response.
+// A longer round trip may be that of a repeated response, or of a retransmitted frame.
 constexpr Duration kMaxHandshakeQueueDelay = 30ms;
 
 /// Returns a value that is equal for packets that came over the same links and relay. A frame
@@ -103,7 +103,6 @@ void ClockExchange::record_handshake_answer(const IncomingPacket& packet,
                                             const RealtimePayload& payload, Duration delay,
                                             PeerTime answer_time, TimePoint now) {
   if (!is_responder_ || response_time_ == kNever) return;
-  const TimePoint send_time = std::exchange(response_time_, kNever);
   const std::optional<PathId> id =
       packet.source ? paths_.find_reverse_path(packet) : paths_.find_control_path(now);
   const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
@@ -113,9 +112,9 @@ void ClockExchange::record_handshake_answer(const IncomingPacket& packet,
   baseline.route = UINT64_MAX;
   baseline.is_mixed = true;
   baseline.idle_rtt = {};
-  const Duration rtt = context_.input_clock.get_arrival_time(now) - send_time - delay;
+  const Duration rtt = context_.input_clock.get_arrival_time(now) - response_time_ - delay;
   if (rtt <= 2 * path->base_delay + kMaxHandshakeQueueDelay)
-    clock_.record_outbound(send_time, answer_time - delay, baseline);
+    clock_.record_outbound(std::exchange(response_time_, kNever), answer_time - delay, baseline);
 }
 
 void ClockExchange::attach_handshake_answer(RealtimePayload& payload, TimePoint now) const {

@@ -207,12 +207,20 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
          get_pool_delay(table_.find_remote_link(path));
 }
 
+void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
+  // By then the first frames have chosen their path.
+  constexpr Duration kPreferenceDuration = 200ms;
+  preferred_relay_ = relay;
+  preference_end_time_ = now + kPreferenceDuration;
+}
+
 Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
   if (path.is_relayed()) {
     const int doubt_count = std::min<int>(path.challenge_count, kMaxUnansweredCount) / 2 +
                             (path.origin == PathOrigin::kUnlisted ? 1 : 0) +
                             (links_.has_relay_failed(path.get_relay(), now) ? 1 : 0);
-    return doubt_count * kDoubtPenalty;
+    const bool is_unverified = now < preference_end_time_ && path.get_relay() != preferred_relay_;
+    return doubt_count * kDoubtPenalty + (is_unverified ? kDoubtPenalty / 2 : Duration{});
   }
   Duration penalty =
       path.get_address().get_family() == AddressFamily::kIpv6 ? kIpv6Penalty : Duration{};

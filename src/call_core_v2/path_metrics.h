@@ -17,6 +17,9 @@ class PathMetrics {
   /// `status.base_delay` is zero if unknown.
   void set_peer_status(const DownlinkStatus& status, TimePoint now);
 
+  /// Makes the other relays costlier for a moment, because `relay` has just answered.
+  void prefer_relay(ServerId relay, TimePoint now);
+
   [[nodiscard]] PathSnapshot make_snapshot(const Path& path, TimePoint now) const;
   [[nodiscard]] PathStatus make_status(const Path& path, bool is_active, TimePoint now) const;
   /// Returns `path.state`, or `kSuspect` if only its link is known to fail.
@@ -65,6 +68,8 @@ class PathMetrics {
   DownlinkStatus peer_status_;
   TimePoint peer_status_time_ = kDistantPast;
   TimePoint peer_contention_time_ = kDistantPast;
+  TimePoint preference_end_time_ = kDistantPast;
+  ServerId preferred_relay_{};
 };
 
 }  // namespace roamlink::v2

@@ -46,6 +46,8 @@ class PathSet final : public FlowObserver {
 
   /// Applies `set` unless its version is already known.
   void set_peer_candidates(CandidateSet set, TimePoint now);
+  /// Starts on `relay`, a home of the peer that has just answered.
+  void prefer_relay(ServerId relay, TimePoint now) { metrics_.prefer_relay(relay, now); }
   /// See `Channel::add_hint`.
   void add_hint(const SocketAddress& address, std::optional<LinkId> link);
   /// `min_deadline` is the shortest deadline of the connection's calls, or zero without any.

@@ -38,6 +38,7 @@ void HandshakeInitiator::add_address(const SocketAddress& address, std::optional
 
 void HandshakeInitiator::prefer_relay(ServerId relay) {
   if (attempt_count_ > 0 || (LocalLinks::get_features() & kHopFeature) == 0) return;
+  live_relay_ = relay;
   const HomeServers homes = context_.directory.get_pool_map().get_home_servers(peer_);
   first_home_index_ = static_cast<std::size_t>(std::ranges::find(homes, relay) - homes.begin());
 }
@@ -121,7 +122,8 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
       .peer_reset_token = payload->reset_token,
       .peer_instance = payload->instance,
       .paths = {std::move(payload->candidates), announced_version_, first_send_time_},
-      .features = payload->features & LocalLinks::get_features()};
+      .features = payload->features & LocalLinks::get_features(),
+.live_relay = live_relay_};
 }
 
 }  // namespace roamlink

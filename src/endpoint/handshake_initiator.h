@@ -68,7 +68,8 @@ class HandshakeInitiator {
   TimePoint first_send_time_;
   std::vector<DirectAddress> addresses_;
   std::size_t attempt_count_ = 0;
-  std::size_t first_home_index_ = 0;
+  std::optional<ServerId> live_relay_;
+  std::size_t first_home_index_ = 0;  ///< That of `live_relay_`.
   bool uses_all_homes_ = false;
   TimePoint attempt_time_;
 };
