@@ -31,7 +31,7 @@ struct CompletedHandshake {
   CandidateExchange paths;
   /// The route of the peer's handshake message, unless it came through a relay.
   std::optional<Route> direct_route;
-  std::uint64_t features = 0;  ///< The bits that both ends have listed.
+  std::uint64_t features = 0;          ///< The bits that both ends have listed.
   std::optional<ServerId> live_relay;  ///< A home of the peer that answered during the handshake.
   bool is_responder = false;
 };

@@ -123,7 +123,7 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
       .peer_instance = payload->instance,
       .paths = {std::move(payload->candidates), announced_version_, first_send_time_},
       .features = payload->features & LocalLinks::get_features(),
-.live_relay = live_relay_};
+      .live_relay = live_relay_};
 }
 
 }  // namespace roamlink

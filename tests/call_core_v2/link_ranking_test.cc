@@ -85,9 +85,9 @@ TEST_F(LinkRankingTest, StandbyTakesNoCopiesThatWouldCostCapacityOrMoney) {
   const RankedLink standby = add_link(90ms);
   EXPECT_TRUE(has_copy_standby());
 
-  for (bool* flag : {&links_[1].is_metered, &links_[1].is_dependent,
-                     &links_[1].snapshot.uplink.is_congested,
-                     &links_[1].snapshot.downlink.is_congested}) {
+  for (bool* flag :
+       {&links_[1].is_metered, &links_[1].is_dependent, &links_[1].snapshot.uplink.is_congested,
+        &links_[1].snapshot.downlink.is_congested}) {
     *flag = true;
     EXPECT_FALSE(has_copy_standby());
     links_[1] = standby;
