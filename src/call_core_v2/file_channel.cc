@@ -13,8 +13,6 @@ namespace {
 
 /// Files keep yielding for this long after a frame, so that a reply does not meet their queue.
 constexpr Duration kMaxTalkPause = 1s;
-/// Longer than most pauses between the talkspurts of a device that is in use.
-constexpr Duration kCallMemory = 60s;
 /// A path is in use for this long after a file packet.
 constexpr Duration kUsageTime = 2s;
 /// A relay that did not deliver to a link of the peer is the last choice for this long.
@@ -80,7 +78,8 @@ bool FileChannel::poll_path_change(TimePoint now) {
   // A sum, because the order changes with each delay.
   std::size_t hash = 0;
   for (const Option& option : select_options(now))
-    hash += absl::HashOf(option.path.id, option.path.is_metered, option.is_congested);
+    hash += absl::HashOf(option.path.id, option.path.is_metered, option.is_congested,
+                         option.has_shortage);
   return std::exchange(path_hash_, hash) != hash;
 }
 
@@ -96,19 +95,26 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
     path.serves_calls = links_.has_calls();
-    path.limits_voice = option.is_congested && silence < kMaxTalkPause;
-    const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
-    path.move_time = link.move_time;
-    if (option.is_local || !links_.has_calls() || !link.uplink.file_bytes_per_s) continue;
-    const std::size_t path_count = links_.get_file_paths(link.id).get_path_count(now);
-    path.max_bytes_per_s = *link.uplink.file_bytes_per_s / static_cast<double>(path_count);
+    path.limits_voice = option.has_shortage && silence < kMaxTalkPause;
+    path.move_time = links_.find_snapshot(path.local_link)->move_time;
+    if (path.serves_calls) path.max_bytes_per_s = get_max_rate(option, silence, now);
   }
   // Each path has a minimum rate, and all of them may cross the link that is full.
-  if (silence < kCallMemory && std::ranges::any_of(options, &Option::is_congested)) {
+  if (links_.has_calls() && std::ranges::any_of(options, &Option::has_shortage)) {
     // Transfers may be barred from metered paths.
     file_paths_ = {*std::ranges::min_element(file_paths_, {}, &FilePath::is_metered)};
   }
   return file_paths_;
+}
+
+std::optional<double> FileChannel::get_max_rate(const Option& option, Duration silence,
+                                                TimePoint now) const {
+  // The queue may be at the peer, which the allowance of the local link does not show.
+  if (option.is_congested && silence < kMaxTalkPause) return FileAllowance::kMinBytesPerS;
+  const LinkId link = option.path.local_link;
+  const std::optional<double> allowance = links_.find_snapshot(link)->uplink.file_bytes_per_s;
+  if (option.is_local || !allowance) return std::nullopt;
+  return *allowance / static_cast<double>(links_.get_file_paths(link).get_path_count(now));
 }
 
 FileChannel::Options FileChannel::select_options(TimePoint now) {
@@ -159,7 +165,8 @@ void FileChannel::add_option(const PathSnapshot& path, const LinkCandidates* rem
                    std::min<std::size_t>(config.mtu, kMaxPacketSize) - overhead_size},
       .cost = get_cost(path, id, now),
       .is_local = path.kind == PathKind::kLocal,
-      .is_congested = path.is_congested};
+      .is_congested = path.is_congested,
+      .has_shortage = path.level < 0};
   auto* const same_pair = std::ranges::find_if(options, [&](const Option& other) {
     return other.path.local_link == path.link && other.path.remote_link == remote_link;
   });
@@ -193,11 +200,8 @@ std::optional<std::uint64_t> FileChannel::send_file_packet(PathId path, PacketSp
   sessions_.owner.request_advance();
   if (!number) return std::nullopt;
   const TimePoint previous_send_time = std::exchange(usages_[path].send_time, now);
-  if (snapshot->kind != PathKind::kLocal) {
+  if (snapshot->kind != PathKind::kLocal)
     links_.get_file_paths(snapshot->link).record_packet(previous_send_time, now);
-    links_.get_monitor(snapshot->link)
-        .record_file_bytes(get_overhead_size(*snapshot) + header.size() + data.size(), now);
-  }
   return number;
 }
 

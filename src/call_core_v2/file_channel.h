@@ -41,6 +41,7 @@ class FileChannel final : public PeerChannel {
     Duration cost{};
     bool is_local = false;
     bool is_congested = false;
+    bool has_shortage = false;
   };
   using Options = absl::InlinedVector<Option, 4>;
 
@@ -54,6 +55,9 @@ class FileChannel final : public PeerChannel {
   /// `remote` is null if the peer has not announced the link.
   void add_option(const PathSnapshot& path, const LinkCandidates* remote, Options& options,
                   TimePoint now) const;
+  /// `silence` is the time since the last voice of this device.
+  [[nodiscard]] std::optional<double> get_max_rate(const Option& option, Duration silence,
+                                                   TimePoint now) const;
   [[nodiscard]] Duration get_cost(const PathSnapshot& path, PathId id, TimePoint now) const;
 
   const CoreContext& context_;

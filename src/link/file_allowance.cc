@@ -6,8 +6,6 @@
 namespace roamlink {
 namespace {
 
-// 2 kbit/s keeps a transfer alive.
-constexpr double kMinBytesPerS = 250;
 // 40 kbit/s per second.
 constexpr double kIncreaseBytesPerS2 = 5000;
 // A packet at a low rate earns the increase of at most this time.

@@ -10,6 +10,9 @@ namespace roamlink {
 /// packet, and thus before voice does.
 class FileAllowance {
  public:
+  /// 2 kbit/s keeps a transfer alive.
+  static constexpr double kMinBytesPerS = 250;
+
   /// Records a sent packet. The allowance grows only while it is used, and only if `may_grow`.
   void record_bytes(std::size_t size, bool may_grow, TimePoint now);
   /// Applies a delayed packet, or with `has_queue` several. Returns whether the allowance fell.

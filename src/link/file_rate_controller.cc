@@ -163,6 +163,7 @@ void FileRateController::decrease_rate(double available_rate, TimePoint now) {
 }
 
 void FileRateController::leave_headroom(double ratio, TimePoint now) {
+  if (ratio > 0) sharing_time_ = now;
   const double weight = std::min(kSharedRate / get_total_rate(), 1.0) / get_speedup();
   setting_.rate = std::max(setting_.rate * (1 - weight * ratio), kMinRate);
   setting_.headroom_end_time =
@@ -213,7 +214,11 @@ void FileRateController::continue_queue_period(const FileSample& sample, double 
     const double max_rate =
         sample.send_time < queue_->start_time ? queue_->max_rate : setting_.rate;
     setting_.rate = std::clamp(sample.delivery_rate, kMinRate, max_rate);
-    if (sample.send_time >= queue_->start_time) leave_headroom(0, now);
+    if (sample.send_time >= queue_->start_time) {
+      leave_headroom(0, now);
+      // Only the startup overshoots its own link by that much.
+      if (queue_->previous_setting.state != State::kStartup) sharing_time_ = now;
+    }
     setting_.queue_rate = 0;
   } else if (to_seconds(sample.send_time - setting_.decrease_time) > kSettlingTime &&
              gradient > -kMinDrainGradient) {
@@ -315,6 +320,10 @@ double FileRateController::get_pacing_rate(TimePoint now) const {
   const bool is_moving = to_seconds(now - move_time_) < kYieldRoundCount * get_feedback_delay();
   const double rate = setting_.rate * std::clamp(drain_factor, min_factor, 1.0);
   return std::max(rate - (is_moving ? kMoveReserve / get_speedup() : 0), kMinRate);
+}
+
+bool FileRateController::shares_link(TimePoint now) const {
+  return now - sharing_time_ < to_duration(2 * kHeadroomTime);
 }
 
 double FileRateController::get_window() const {

@@ -49,6 +49,9 @@ class FileRateController {
   void restart();
 
   [[nodiscard]] double get_pacing_rate(TimePoint now) const;
+  /// Returns whether the sender has recently seen other traffic, or a move. Otherwise its queues
+  /// have been its own.
+  [[nodiscard]] bool shares_link(TimePoint now) const;
   /// Returns the most bytes in flight. The path allows a few packets even if this is 0.
   [[nodiscard]] double get_window() const;
 
@@ -123,6 +126,7 @@ class FileRateController {
   double max_delivery_rate_ = 0;  ///< Since the startup began.
   TimePoint sample_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
+  TimePoint sharing_time_ = kDistantPast;  ///< Of the last sign of other traffic.
   bool serves_calls_ = false;
   TimePoint trickle_end_time_ = kDistantPast;
   /// Since when the RTT has been too long for voice, and the sender starved or competing.

@@ -46,7 +46,9 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 
 double PathSender::get_pacing_rate(TimePoint now) const {
   const double rate = controller_.get_pacing_rate(now);
-  return std::min(rate, path_.max_bytes_per_s.value_or(rate));
+  // The controller keeps a link of its own full without a standing queue, which no cap can.
+  if (!path_.max_bytes_per_s || !controller_.shares_link(now)) return rate;
+  return std::min(rate, *path_.max_bytes_per_s);
 }
 
 bool PathSender::is_blocked() const {
@@ -58,7 +60,11 @@ bool PathSender::is_blocked() const {
 void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
   connection_rate_ = connection_rate;
   path_.serves_calls = path.serves_calls;
-  path_.max_bytes_per_s = path.max_bytes_per_s;
+  // A packet at a low cap delays the next one for seconds, unless that follows the cap's rise.
+  if (std::exchange(path_.max_bytes_per_s, path.max_bytes_per_s) && data_time_ != kDistantPast) {
+    const SentPacket packet{.size = next_packet_size_, .send_rate = get_pacing_rate(now)};
+    pacing_time_ = std::min(pacing_time_, data_time_ + get_packet_interval(packet));
+  }
   handle_move(path.move_time);
   if (path.limits_voice) controller_.yield_to_voice(now);
 }
