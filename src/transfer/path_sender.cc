@@ -12,6 +12,8 @@ namespace {
 /// Packets become small below 200 kbit/s and full above 400 kbit/s.
 constexpr double kSmallPacketRate = 25'000;
 constexpr double kFullPacketRate = 50'000;
+/// Below 100 kbit/s, even a small packet delays a frame by more than its interval.
+constexpr double kThinLinkRate = 12'500;
 constexpr std::size_t kMinWindowPacketCount = 4;
 /// The pacer makes up for a timer that is late by at most this.
 constexpr Duration kMaxPacingCredit = 3ms;
@@ -47,7 +49,8 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 double PathSender::get_pacing_rate(TimePoint now) const {
   const double rate = controller_.get_pacing_rate(now);
   // The controller keeps a link of its own full without a standing queue, which no cap can.
-  if (!path_.max_bytes_per_s || !controller_.shares_link(now)) return rate;
+  const bool has_own_link = !controller_.shares_link(now) && rate >= kThinLinkRate;
+  if (!path_.max_bytes_per_s || has_own_link) return rate;
   return std::min(rate, *path_.max_bytes_per_s);
 }
 
