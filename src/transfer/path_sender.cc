@@ -12,6 +12,8 @@ namespace {
 /// Packets become small below 200 kbit/s and full above 400 kbit/s.
 constexpr double kSmallPacketRate = 25'000;
 constexpr double kFullPacketRate = 50'000;
+/// Below 100 kbit/s, even a small packet delays a frame by more than its interval.
+constexpr double kThinLinkRate = 12'500;
 constexpr std::size_t kMinWindowPacketCount = 4;
 /// The pacer makes up for a timer that is late by at most this.
 constexpr Duration kMaxPacingCredit = 3ms;
@@ -46,7 +48,10 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 
 double PathSender::get_pacing_rate(TimePoint now) const {
   const double rate = controller_.get_pacing_rate(now);
-  return std::min(rate, path_.max_bytes_per_s.value_or(rate));
+  // The controller keeps a link of its own full without a standing queue, which no cap can.
+  const bool has_own_link = !controller_.shares_link(now) && rate >= kThinLinkRate;
+  if (!path_.max_bytes_per_s || has_own_link) return rate;
+  return std::min(rate, *path_.max_bytes_per_s);
 }
 
 bool PathSender::is_blocked() const {
@@ -58,7 +63,11 @@ bool PathSender::is_blocked() const {
 void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
   connection_rate_ = connection_rate;
   path_.serves_calls = path.serves_calls;
-  path_.max_bytes_per_s = path.max_bytes_per_s;
+  // A packet at a low cap delays the next one for seconds, unless that follows the cap's rise.
+  if (std::exchange(path_.max_bytes_per_s, path.max_bytes_per_s) && data_time_ != kDistantPast) {
+    const SentPacket packet{.size = next_packet_size_, .send_rate = get_pacing_rate(now)};
+    pacing_time_ = std::min(pacing_time_, data_time_ + get_packet_interval(packet));
+  }
   handle_move(path.move_time);
   if (path.limits_voice) controller_.yield_to_voice(now);
 }
