@@ -109,12 +109,13 @@ void LinkTable::update_ranking(TimePoint now) {
   absl::InlinedVector<RankedLink, 4> ranking;
   for (MonitoredLink* link : links_) {
     const LinkReachability& reachability = context_.directory.get_reachability(link->get_id());
-    ranking.push_back({.snapshot = link->monitor.get_snapshot(now),
-                       .has_bindings = !reachability.bindings.empty() &&
-                                       !is_unrouted_bridge(link->config, reachability),
-                       .has_reached_pool = link->monitor.has_reached_pool(),
-                       .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
-                       .is_metered = link->config.is_metered && now - late_time_ >= kLateFrameMemory});
+    ranking.push_back(
+        {.snapshot = link->monitor.get_snapshot(now),
+         .has_bindings =
+             !reachability.bindings.empty() && !is_unrouted_bridge(link->config, reachability),
+         .has_reached_pool = link->monitor.has_reached_pool(),
+         .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
+         .is_metered = link->config.is_metered && now - late_time_ >= kLateFrameMemory});
   }
   rank_links(ranking, incumbent_);
 

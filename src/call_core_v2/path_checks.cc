@@ -95,7 +95,7 @@ Priority PathChecks::select_priority(const Path& path, const Situation& situatio
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     const bool may_be_open = situation.now - path.answer_time < kMinMappingLifetime;
- if (situation.is_crowded && !may_be_open && !path.is_triggered &&
+    if (situation.is_crowded && !may_be_open && !path.is_triggered &&
         metrics_.is_link_up(path.link))
       return Priority::kExploration;
     // The checks of all listeners of a group would fill a thin link.
@@ -170,7 +170,8 @@ TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situ
     return get_renewal_time(path, situation);
   const bool is_in_round = path.challenge_count > 0 && path.challenge_count < kRoundSize;
   const bool is_in_use = path.has_lease(situation.now) && path.has_unanswered_media();
-  if (!(is_in_round && is_in_use) && !is_needed(path, situation)) return get_rescue_time(path, situation);
+  if (!(is_in_round && is_in_use) && !is_needed(path, situation))
+    return get_rescue_time(path, situation);
   // While media flows elsewhere, one response leaves a slow path no time for its first feedback.
   if (path.challenge_count == 1 && path.base_rtt > kMaxSingleChallengeRtt && demand_.has_media() &&
       !metrics_.may_send_media(path, situation.now)) {
@@ -189,14 +190,16 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
            (path.traffic->meter ? Duration{} : path.latest_rtt);
   }
   const bool is_in_use = path.traffic && situation.now - path.traffic->media_time < kMediaMemory;
-  if (!is_in_use && !is_needed(path, situation)) return std::min(time, get_rescue_time(path, situation));
+  if (!is_in_use && !is_needed(path, situation))
+    return std::min(time, get_rescue_time(path, situation));
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
     if (demand_.activity == Activity::kTransferring || primary == nullptr ||
         primary->is_in_doubt()) {
       time = std::min(time, path.check_time + kMinProbeInterval);
-    } else if (path.kind < primary->kind && (path.kind == PathKind::kLocal || !metrics_.is_contended(situation.now))) {
+    } else if (path.kind < primary->kind &&
+               (path.kind == PathKind::kLocal || !metrics_.is_contended(situation.now))) {
       time = std::min(time, path.check_time + kAdoptionInterval);
     }
   }
@@ -206,7 +209,8 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
 TimePoint PathChecks::get_rescue_time(const Path& path, const Situation& situation) const {
   const Path* primary = situation.primary;
   if (demand_.activity != Activity::kTalking || primary == nullptr || !primary->is_in_doubt() ||
-      situation.now - path.answer_time > kMinMappingLifetime || path.challenge_count >= kRoundSize ||
+      situation.now - path.answer_time > kMinMappingLifetime ||
+      path.challenge_count >= kRoundSize ||
       (path.has_lease(situation.now) && metrics_.is_ready(path, situation.now))) {
     return kNever;
   }

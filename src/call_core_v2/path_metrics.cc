@@ -19,6 +19,8 @@ constexpr Duration kResponseMargin = 20ms;
 // A direct path is offered only if feedback can arrive in time for this much of its media.
 constexpr Duration kMinMediaDuration = 40ms;
 
+// Other devices that move with this one have reached the link by then.
+constexpr Duration kCrowdedMoveAge = 3s;
 // This much voice shows whether other devices compete for a link.
 constexpr Duration kMinVoiceDuration = 1s;
 
@@ -78,9 +80,18 @@ bool PathMetrics::is_contended(TimePoint now) const {
          });
 }
 
-bool PathMetrics::is_known_uncontended(LinkId link, TimePoint now) const {
+bool PathMetrics::is_crowded(TimePoint now) const {
+  return get_peer_status(now).is_congested ||
+         std::ranges::any_of(links_.get_snapshots(), [now](const LinkSnapshot& link) {
+           return link.role <= LinkRole::kStandby && link.state == LinkState::kUp &&
+                  (link.uplink.is_congested || link.downlink.is_congested ||
+                   now - link.move_time < kCrowdedMoveAge);
+         });
+}
+
+bool PathMetrics::is_known_uncrowded(LinkId link, TimePoint now) const {
   const LinkSnapshot* snapshot = links_.find_snapshot(link);
-  return snapshot != nullptr && !is_contended(now) &&
+  return snapshot != nullptr && !is_crowded(now) &&
          snapshot->uplink.voice_duration + snapshot->downlink.voice_duration >= kMinVoiceDuration;
 }
 

@@ -47,8 +47,10 @@ class PathMetrics {
   [[nodiscard]] bool is_link_congested(LinkId link) const;
   /// Returns whether the preferred link, its standby or the peer's downlink is contended.
   [[nodiscard]] bool is_contended(TimePoint now) const;
-  /// Returns whether none is, although `link` has carried enough voice to show it.
-  [[nodiscard]] bool is_known_uncontended(LinkId link, TimePoint now) const;
+  /// Returns whether one of them has a queue now, or may be about to get one after a move.
+  [[nodiscard]] bool is_crowded(TimePoint now) const;
+  /// Returns whether none has, although `link` has carried enough voice to show it.
+  [[nodiscard]] bool is_known_uncrowded(LinkId link, TimePoint now) const;
 
  private:
   [[nodiscard]] bool is_peer_contended(TimePoint now) const {

@@ -340,15 +340,15 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
     path->traffic->send_time = now;
   }
   const RelayFlow& flow = *path->traffic->flow;
-  std::optional<Handover> handover = ledger_.make_handover(
-      path->get_relay(), flow.get_handover_time(), metrics_.get_uplink_delay(*path), now);
   // A direct primary always has media in flight. Its standby learns of that when it is needed.
   const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
-  const bool is_deferred = handover && path->state == PathState::kUsable && primary != nullptr &&
+  const bool is_deferred = path->state == PathState::kUsable && primary != nullptr &&
                            demand_.activity == Activity::kTalking && !primary->is_relayed() &&
                            primary->state == PathState::kUsable &&
                            metrics_.may_send_media(*primary, now);
-  if (is_deferred) handover.reset();
+  const std::optional<Handover> handover = ledger_.make_handover(
+      path->get_relay(), flow.get_handover_time(), now + metrics_.get_uplink_delay(*path),
+      is_deferred ? &primary->get_address() : nullptr);
   path->traffic->next_packet = {.options = options, .is_complete = !is_deferred};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
 }
@@ -362,7 +362,8 @@ ChallengeToken PathSet::create_challenge(PathId id, TimePoint now) {
                                challenges_.back().sent.send_time > answer_time_ &&
                                now - challenges_.back().sent.send_time > kPeerOverdueAge;
   // A silent connection asks only at first, since its peer may be gone for long.
-  if (is_peer_overdue && (demand_.has_media() || now - answer_time_ < kSilentDoubtDuration)) links_.verify_mappings(now);
+  if (is_peer_overdue && (demand_.has_media() || now - answer_time_ < kSilentDoubtDuration))
+    links_.verify_mappings(now);
   const auto token = generate_random<ChallengeToken>(context_.random);
   challenges_.push_back({token, {id, now}});
   checks_.record_check(id, /*is_probe=*/false, now);
@@ -433,8 +434,7 @@ std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t numbe
   if (!prepare_flow(id, {}, now)) return std::nullopt;
   Path& path = *table_.find_path(id);
   // The relay keeps a handover only for its flow, to which a shared packet does not belong.
-  const bool has_handover =
-      ledger_.make_handover(path.get_relay(), kDistantPast, {}, now).has_value();
+  const bool has_handover = ledger_.make_handover(path.get_relay(), kDistantPast, now).has_value();
   path.traffic->send_time = now;
   packets_.record_packet(number, id, now);
   record_media(path, /*is_voice=*/true, now);

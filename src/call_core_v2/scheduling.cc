@@ -38,8 +38,8 @@ constexpr std::uint8_t kLocalRepeatCount = 2;
 enum class Health : std::uint8_t {
   kTimely,
   kShortage,
- kMarginal,
- kSlow,
+  kMarginal,
+  kSlow,
   kSpeculative,
   kUndeliverable,
   kSuspect,
@@ -68,7 +68,8 @@ class PathSelection {
                 const StreamNeeds& needs, std::optional<PathId> current)
       : paths_(paths), links_(links), needs_(needs), current_(current) {
     for (const PathSnapshot& path : paths) {
-      const bool is_costly = path.kind == PathKind::kDirect && path.is_contended && !needs.has_late_frames;
+      const bool is_costly =
+          path.kind == PathKind::kDirect && path.is_contended && !needs.has_late_frames;
       if (path.may_send_media && !is_suspect(path) && !path.is_speculative && !is_costly)
         least_delay_ = std::min(least_delay_, path.base_delay + path.queue_delay);
     }
@@ -179,7 +180,8 @@ class PathSelection {
   [[nodiscard]] bool is_marginal(const PathSnapshot& path) const {
     const Duration min_slack = needs_.has_late_frames ? 2 * kDelayUncertainty : kDelayUncertainty;
     const Duration tolerance = path.id == current_ ? kSwitchMargin / 2 : kSwitchMargin / 4;
-    return needs_.deadline - path.base_delay < min_slack && path.base_delay - tolerance > least_delay_;
+    return needs_.deadline - path.base_delay < min_slack &&
+           path.base_delay - tolerance > least_delay_;
   }
 
   /// A direct path may spend a third of its slack to spare the relay.
@@ -209,7 +211,7 @@ class PathSelection {
   std::span<const LinkSnapshot> links_;
   const StreamNeeds& needs_;
   std::optional<PathId> current_;
-  std::optional<Duration> relayed_cost_;  ///< Of the best relayed path that may work.
+  std::optional<Duration> relayed_cost_;    ///< Of the best relayed path that may work.
   Duration least_delay_ = Duration::max();  ///< Of the paths that may work.
   bool has_relayed_slack_ = false;
 };
@@ -250,8 +252,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
     const bool has_room = !local->is_congested && is_rescue_slow(primary, *local, needs, tuning);
     if (!is_confirmed || sends_steady_copy(needs, tuning, has_room)) add_copy(local);
   } else if (standby != nullptr &&
-             (!is_confirmed ||
-              sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
+             (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
   // A relay on the primary's own link replaces a failed relay, or reaches the listener's standby.

@@ -61,14 +61,16 @@ void MediaLedger::remove_expired_records(TimePoint now) {
 }
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
-                                                   Duration transit_time, TimePoint now) const {
+                                                   TimePoint arrival_time,
+                                                   const SocketAddress* excluded_address) const {
   Handover handover;
   bool is_needed = false;
   // A handover replaces the flow's previous one, so it repeats the older media too.
   for (const auto& [link, far_end, media] : records_) {
     if (media.is_empty() || far_end == FarEnd(relay)) continue;
+    if (excluded_address != nullptr && far_end == FarEnd(*excluded_address)) continue;
     is_needed |= media.get_last_time() > handover_time;
-    const Duration age = now + transit_time - media.get_first_time();
+    const Duration age = arrival_time - media.get_first_time();
     if (age >= kUnansweredMediaLimit) {
       handover.suspended_links |= get_link_bit(link);
     } else {

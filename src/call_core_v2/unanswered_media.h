@@ -59,9 +59,11 @@ class MediaLedger {
   void remove_expired_records(TimePoint now);
 
   /// Returns what `relay` must be told, if other paths have had unanswered media after
-  /// `handover_time`. The packet with it takes `transit_time` to the relay.
-  [[nodiscard]] std::optional<Handover> make_handover(ServerId relay, TimePoint handover_time,
-                                                      Duration transit_time, TimePoint now) const;
+  /// `handover_time`. The packet with it reaches the relay at `arrival_time`. Ignores the media to
+  /// `excluded_address`.
+  [[nodiscard]] std::optional<Handover> make_handover(
+      ServerId relay, TimePoint handover_time, TimePoint arrival_time,
+      const SocketAddress* excluded_address = nullptr) const;
 
  private:
   struct Record {

@@ -39,7 +39,7 @@ TEST(UnansweredMediaTest, LongTimeoutNeedsASlowPathAndNoDefaultVoice) {
 
 /// Returns the age that a third relay would be told 100 ms after the start.
 std::optional<Duration> find_age(const MediaLedger& ledger) {
-  const auto handover = ledger.make_handover(ServerId{3}, kDistantPast, {}, kStart + 100ms);
+  const auto handover = ledger.make_handover(ServerId{3}, kDistantPast, kStart + 100ms);
   if (!handover) return std::nullopt;
   return std::chrono::round<std::chrono::milliseconds>(handover->unanswered_age);
 }
@@ -60,11 +60,13 @@ TEST(MediaLedgerTest, DirectAnswerDoesNotVouchForARelay) {
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
-TEST(MediaLedgerTest, HandoverIncludesItsOwnTransitTime) {
+TEST(MediaLedgerTest, ExcludedAddressHidesNoOtherMedia) {
   MediaLedger ledger;
   ledger.record_media(kLink, kHost, kStart);
-  EXPECT_EQ(ledger.make_handover(kRelay, kDistantPast, 30ms, kStart + 100ms)->unanswered_age,
-            130ms);
+  EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, kStart + 100ms, &kHost));
+  ledger.record_media(kLink, kOtherRelay, kStart + 20ms);
+  EXPECT_EQ(ledger.make_handover(kRelay, kDistantPast, kStart + 100ms, &kHost),
+            Handover{.unanswered_age = 80ms});
 }
 
 TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
@@ -77,16 +79,16 @@ TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
 TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
   MediaLedger ledger;
   ledger.record_media(kLink, kRelay, kStart);
-  EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, {}, kStart + 100ms));
+  EXPECT_FALSE(ledger.make_handover(kRelay, kDistantPast, kStart + 100ms));
 
-  const auto early = ledger.make_handover(kOtherRelay, kDistantPast, {}, kStart + 100ms);
+  const auto early = ledger.make_handover(kOtherRelay, kDistantPast, kStart + 100ms);
   ASSERT_TRUE(early);
   EXPECT_EQ(early->suspended_links, 0);
   EXPECT_EQ(early->unanswered_age, 100ms);
-  const auto late = ledger.make_handover(kOtherRelay, kDistantPast, {}, kStart + 300ms);
+  const auto late = ledger.make_handover(kOtherRelay, kDistantPast, kStart + 300ms);
   ASSERT_TRUE(late);
   EXPECT_EQ(late->suspended_links, 0b10);
-  EXPECT_FALSE(ledger.make_handover(kOtherRelay, kStart, {}, kStart + 300ms));
+  EXPECT_FALSE(ledger.make_handover(kOtherRelay, kStart, kStart + 300ms));
 }
 
 TEST(MediaLedgerTest, ReportAnswersOnlyTheMediaOfItsRelay) {
