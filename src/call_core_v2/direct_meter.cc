@@ -41,8 +41,8 @@ void DirectMeter::detect_route_change(TimePoint send_time, Duration delay) {
       std::max(kPlateauTolerance, 3 * estimator_.get_limit(send_time).jitter);
   route_delay_ = std::min(route_delay_, delay);
   if (delay - previous_delay > kMinStep && previous_delay - route_delay_ <= tolerance) {
-    plateau_ = {send_time, delay};
-  } else if (plateau_ && std::chrono::abs(delay - plateau_->delay) > tolerance) {
+    plateau_ = {send_time, delay, tolerance};
+  } else if (plateau_ && std::chrono::abs(delay - plateau_->delay) > plateau_->tolerance) {
     plateau_.reset();
   } else if (plateau_ && send_time - plateau_->start_time >= kMinPlateauDuration) {
     route_delay_ = delay;

@@ -45,6 +45,7 @@ class DirectMeter {
   struct Plateau {
     TimePoint start_time;
     Duration delay{};
+    Duration tolerance{};  ///< From the jitter before the step.
   };
 
   /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue

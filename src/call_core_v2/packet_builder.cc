@@ -179,6 +179,12 @@ void PacketBuilder::send_control_packet(RealtimePayload payload, const PathSnaps
     links_.get_egress(path.link).send_datagram(*transmit, Priority::kRecovery, now);
 }
 
+void PacketBuilder::send_call_list(const PathSnapshot& path, TimePoint now) {
+  RealtimePayload payload;
+  provider_.fill_field(DueField::kCallList, path, payload, now);
+  if (!is_empty(payload)) send_control_packet(payload, path, now);
+}
+
 void PacketBuilder::send_close(PathId path, TimePoint now) {
   if (const std::optional<PathSnapshot> snapshot = paths_.find_snapshot(path, now))
     send_control_packet({.closes_connection = true}, *snapshot, now);
@@ -320,12 +326,10 @@ std::optional<std::uint64_t> PacketBuilder::send_transfer_packet(PathId path, Pa
 
 void PacketBuilder::announce_call(RealtimePayload& payload, const PathSnapshot& path,
                                   TimePoint now) {
-  RealtimePayload announcement;
-  provider_.fill_field(DueField::kCallList, path, announcement, now);
-  if (announcement.call_list.empty()) return;
-  if (estimate_encoded_size(payload) + announcement.call_list.size() > kMinMtuPayloadSize)
-    return send_control_packet(announcement, path, now);
-  payload.call_list = announcement.call_list;
+  provider_.fill_field(DueField::kCallList, path, payload, now);
+  if (!payload.call_list.empty() && estimate_encoded_size(payload) <= kMinMtuPayloadSize) return;
+  payload.call_list = {};
+  send_call_list(path, now);
 }
 
 ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallback_count,
@@ -342,7 +346,7 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallb
     payload.has_full_sequences |= call.rate.needs_full_sequence(frame.sequence);
   }
   if (payload.frames.empty()) return {};
-  if (!call.is_accepted || call.has_unacknowledged_deadline) announce_call(payload, path, now);
+  if (!call.is_accepted) announce_call(payload, path, now);
   provider_.stamp_payload(path.link, payload, now);
   if (takes_fan_out(call, path)) {
     if (!fan_out_) fan_out_ = std::make_unique<FanOutRoute>();
@@ -351,7 +355,7 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallb
         links_.get_group_sender().seal_packet(*call.member, payload, protector_, buffer);
     if (!packet.empty()) return packet;
   }
-  const bool has_only_frames = payload.call_list.empty() && payload.clock_epoch == 0 &&
+  const bool has_only_frames = payload.clock_epoch == 0 &&
                                payload.clock_report.empty() && !payload.refuses_frame_packets;
   if (path.kind == PathKind::kRelayed && allows_frame_packets_ && call.is_accepted &&
       has_only_frames && fits_frame_packet(payload)) {

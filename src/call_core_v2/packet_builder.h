@@ -66,6 +66,8 @@ class PacketBuilder final : public PacketSource {
   bool raise_priority(DueField field, Priority priority);
   std::optional<Transmit> poll_transmit(LinkId link, Priority priority, DatagramBuffer& buffer,
                                         TimePoint now) override;
+  /// Sends the unacknowledged call list at once, so that the next frames do not overtake it.
+  void send_call_list(const PathSnapshot& path, TimePoint now);
   void send_close(PathId path, TimePoint now);
   void handle_link_removal(LinkId link);
 

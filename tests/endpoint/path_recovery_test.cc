@@ -81,7 +81,7 @@ TEST(PathRecoveryTest, SilentPeerLearnsOfALinkThatReturnsBeforeItsRemovalIsAckno
   }
 }
 
-TEST(PathRecoveryTest, SilentPeersLearnOfANewLinkOneAtATime) {
+TEST(PathRecoveryTest, MoveSendsNoBurstToSilentPeersAndAllReachTheNewLink) {
   LocalNetwork network({{LinkKind::kWifi, 15ms}, {LinkKind::kCellular, 30ms}});
   Phone& alice = network.add_phone("alice");
   alice.core->remove_link(LinkId{1}, network.now);
@@ -102,6 +102,12 @@ TEST(PathRecoveryTest, SilentPeersLearnOfANewLinkOneAtATime) {
   network.run_for(250ms);
   EXPECT_LE(count_informed_peers(), 1);
   network.run_for(3s);
+  for (Phone* peer : peers) {
+    alice.deliveries.clear();
+    network.talk(*peer, peer->get_events<IncomingCallEvent>().at(0).call, 5);
+    network.run_for(110ms);
+    EXPECT_EQ(alice.deliveries.size(), 5);
+  }
   EXPECT_EQ(count_informed_peers(), 6);
 }
 
