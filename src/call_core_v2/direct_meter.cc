@@ -8,10 +8,6 @@
 namespace roamlink::v2 {
 namespace {
 
-// A step is larger than what a queue adds between two samples, or jitter does.
-constexpr Duration kMinStep = 12ms;
-// Reported ages are whole milliseconds.
-constexpr Duration kPlateauTolerance = 2ms;
 // Longer than a burst of other traffic, and shorter than the entry into a shortage.
 constexpr Duration kMinPlateauDuration = 300ms;
 
@@ -29,26 +25,16 @@ Duration DirectBaseline::add_sample(TimePoint send_time, std::uint32_t timestamp
 }
 
 void DirectMeter::add_sample(TimePoint send_time, TimePoint arrival_time, Duration delay) {
-  detect_route_change(send_time, delay);
+  route_delay_ = std::min(route_delay_, delay);
+  steps_.add_sample(send_time, delay - route_delay_, estimator_.get_limit(arrival_time).jitter);
+  if (send_time - kMinPlateauDuration >= steps_.get_step_time()) {
+    route_delay_ = delay;
+    estimator_ = LinkEstimator(kRules);
+    steps_ = {};
+  }
   estimator_.add_sample({send_time, arrival_time, delay - route_delay_, true});
   const LinkLimit limit = estimator_.get_limit(arrival_time);
   has_shortage_ = limit.level < 0 || (has_shortage_ && limit.queue_delay > limit.threshold);
-}
-
-void DirectMeter::detect_route_change(TimePoint send_time, Duration delay) {
-  const Duration previous_delay = std::exchange(last_delay_, delay);
-  const Duration tolerance =
-      std::max(kPlateauTolerance, 3 * estimator_.get_limit(send_time).jitter);
-  route_delay_ = std::min(route_delay_, delay);
-  if (delay - previous_delay > kMinStep && previous_delay - route_delay_ <= tolerance) {
-    plateau_ = {send_time, delay, tolerance};
-  } else if (plateau_ && std::chrono::abs(delay - plateau_->delay) > plateau_->tolerance) {
-    plateau_.reset();
-  } else if (plateau_ && send_time - plateau_->start_time >= kMinPlateauDuration) {
-    route_delay_ = delay;
-    estimator_ = LinkEstimator(kRules);
-    plateau_.reset();
-  }
 }
 
 void DirectMeter::restart_level(TimePoint now) {

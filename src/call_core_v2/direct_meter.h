@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "link/link_estimator.h"
 
@@ -22,8 +21,7 @@ class DirectBaseline {
 
 /// Estimates the queue of a direct path from the peer's feedback on its voice.
 ///
-/// A queue grows packet by packet. A delay that rises at once and then stays constant is a longer
-/// route, as when a mesh adds a hop, and counts as base delay until it falls.
+/// A longer route counts as base delay until the delay falls again.
 class DirectMeter {
  public:
   /// `delay` is from DirectBaseline.
@@ -41,24 +39,14 @@ class DirectMeter {
   [[nodiscard]] bool has_shortage() const { return has_shortage_; }
 
  private:
-  /// A delay that began with a step.
-  struct Plateau {
-    TimePoint start_time;
-    Duration delay{};
-    Duration tolerance{};  ///< From the jitter before the step.
-  };
-
   /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue
   /// is learned a round trip late.
   static constexpr LinkEstimator::Rules kRules{.max_congestion_duration = 2s,
                                                .shortage_entry_delay = 600ms};
 
-  void detect_route_change(TimePoint send_time, Duration delay);
-
   LinkEstimator estimator_{kRules};
   Duration route_delay_{};
-  Duration last_delay_{};  ///< Above the baseline.
-  std::optional<Plateau> plateau_;
+  StepDetector steps_;
   bool has_shortage_ = false;
 };
 

@@ -164,10 +164,15 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const auto is_direct = [priority](const PathSnapshot& each) {
     return priority == Priority::kRecovery ? !is_relayed(each) : each.kind == PathKind::kLocal;
   };
-  for (const std::optional<PathId> each :
-       {select_in_turn(paths, index, is_relayed), select_in_turn(paths, index, is_direct)}) {
+  // The last attempts of a hold go through all relays of the peer at once.
+  const bool is_final = !demand.needs_path && now - get_evidence_time() >= kFinalSearchAge;
+  const std::size_t relay_count = is_final ? kHomeServerCount : 1;
+  const auto mark_path = [&](std::optional<PathId> each) {
     if (each) builder_.mark_field(DueField::kLivenessCheck, *each, priority, now);
-  }
+  };
+  for (std::size_t offset = 0; offset < relay_count; ++offset)
+    mark_path(select_in_turn(paths, index * relay_count + offset, is_relayed));
+  mark_path(select_in_turn(paths, index, is_direct));
 }
 
 void Liveness::advance(const Demand& demand, TimePoint now) {

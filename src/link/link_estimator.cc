@@ -56,8 +56,13 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const Duration silence = now - voice_time_;
   if (silence > kMaxSampleAge) level_ = get_start_level(now);
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
-  if (level_ > kMaxShortageEntryLevel || !is_congested(now) || silence > kMaxSampleAge)
+  if (!queue_.is_fresh(now)) steps_.record_pause();
+  steps_.add_sample(sample.send_time, sample.extra_delay, queue_.get_jitter());
+  // Refusing talkspurts would not shorten a route.
+  if (level_ > kMaxShortageEntryLevel || !is_congested(now) || silence > kMaxSampleAge ||
+      steps_.get_step_time() != kNever) {
     headroom_time_ = now;
+  }
 
   const bool is_spike = queue_.add_sample(sample.send_time, sample.extra_delay, now);
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();

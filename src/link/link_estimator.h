@@ -6,6 +6,7 @@
 #include "link/file_allowance.h"
 #include "link/loss_meter.h"
 #include "link/queue_filter.h"
+#include "link/step_detector.h"
 
 namespace roamlink {
 
@@ -93,6 +94,7 @@ class LinkEstimator {
 
   Rules rules_;
   QueueFilter queue_;
+  StepDetector steps_;
   LossMeter loss_;
   FileAllowance files_;
   float level_ = 0;
