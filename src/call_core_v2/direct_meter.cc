@@ -8,6 +8,8 @@
 namespace roamlink::v2 {
 namespace {
 
+// The least RTT exceeds the sum of the least transit times by some jitter.
+constexpr Duration kRttTolerance = 8ms;
 // Longer than a burst of other traffic, and shorter than the entry into a shortage.
 constexpr Duration kMinPlateauDuration = 300ms;
 
@@ -21,7 +23,13 @@ Duration DirectBaseline::add_sample(TimePoint send_time, std::uint32_t timestamp
   clock_offset_ = expand_truncated(timestamp - static_cast<std::uint64_t>(local_ticks),
                                    kTimestampBits, clock_offset_);
   const TimePoint peer_time(Duration(TimestampTicks(local_ticks + clock_offset_)));
-  return baseline_.add_sample(peer_time - age - send_time, {}, now);
+  const Duration transit_time = peer_time - age - send_time;
+  const Duration delay = baseline_.add_sample(transit_time, {}, now);
+  const Duration max_delay = rtt_baseline_.add_sample(now - age - send_time, {}, now);
+  if (delay <= max_delay + kRttTolerance) return delay;
+  // A step of either clock looks like a queue, but does not lengthen a round trip.
+  baseline_.restart_baseline();
+  return baseline_.add_sample(transit_time, max_delay, now);
 }
 
 void DirectMeter::add_sample(TimePoint send_time, TimePoint arrival_time, Duration delay) {

@@ -16,6 +16,7 @@ class DirectBaseline {
 
  private:
   TransitBaseline baseline_;
+  TransitBaseline rtt_baseline_;
   std::int64_t clock_offset_ = 0;  ///< Of the peer's timestamps, in ticks.
 };
 

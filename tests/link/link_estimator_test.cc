@@ -127,12 +127,21 @@ TEST_F(LinkEstimatorTest, RisesSlowlyWhileCongested) {
 
 TEST_F(LinkEstimatorTest, HasShortageOnlyIfTheQueueOutlastsLevelZero) {
   send_packets(2s);
+  for (Duration delay = 10ms; delay < 60ms; delay += 10ms) send_packet(delay);
   send_packets(200ms, 60ms);
   EXPECT_EQ(get_limit().level, 0);
   send_packets(2s, 60ms);
   EXPECT_EQ(get_limit().level, kMinLevel);
   send_packets(1500ms);
   EXPECT_GE(get_limit().level, 0);
+}
+
+TEST_F(LinkEstimatorTest, ConstantDelayAfterAStepIsNoShortage) {
+  send_packets(2s);
+  send_packets(2s, 60ms);
+  EXPECT_EQ(get_limit().level, 0);
+  for (Duration delay = 60ms; delay < 120ms; delay += 1ms) send_packet(delay);
+  EXPECT_EQ(get_limit().level, kMinLevel);
 }
 
 TEST_F(LinkEstimatorTest, ShowsNeitherQueueNorShortageWhenStale) {
