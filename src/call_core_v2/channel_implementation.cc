@@ -102,15 +102,16 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   }
   receiver_.handle_payload(packet, *payload, *send_time, reverse_path, now);
   if (reverse_path && !context_.input_clock.is_request_expired())
-    reply_to_payload(*payload, *reverse_path, now);
+    reply_to_payload(*payload, packet.relay, *reverse_path, now);
   return PacketResult::kAccepted;
 }
 
-void Channel::Implementation::reply_to_payload(const RealtimePayload& payload, PathId reverse_path,
+void Channel::Implementation::reply_to_payload(const RealtimePayload& payload,
+                                               std::optional<ServerId> relay, PathId reverse_path,
                                                TimePoint now) {
   PathId path = reverse_path;
   if (payload.challenge) {
-    path = liveness_.handle_challenge(payload, reverse_path, now);
+    path = liveness_.handle_challenge(payload, relay, reverse_path, now);
     builder_.mark_response(payload, path, now);
     if (payload.responses.empty()) reply_path_ = path;
   }
@@ -282,7 +283,8 @@ void Channel::Implementation::review_paths(TimePoint now) {
 bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   advance_time_ = now;
   apply_local_changes(now);
-  if (state_.update_call_list(now)) {
+  const bool has_new_calls = state_.update_call_list(now);
+  if (has_new_calls) {
     liveness_.expedite_attempt();
     is_review_due_ = true;
   }
@@ -290,6 +292,10 @@ bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   builder_.drop_expired_packets(now);
   const bool is_reviewed = needs_review(now);
   if (is_reviewed) review_paths(now);
+  // The frames may depend on a new deadline or key.
+  if (has_new_calls && is_talking(now) && liveness_.has_confirmed_path_before()) {
+    if (const auto primary = sender_.find_primary(now)) builder_.send_call_list(*primary, now);
+  }
   sender_.send_frames(ignores_packing, now);
   if (is_reviewed) mark_due_checks(now);
   is_review_due_ = false;

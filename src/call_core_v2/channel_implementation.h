@@ -51,7 +51,8 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
   void attach_challenge(PathId path, RealtimePayload& payload, TimePoint now);
   /// A silent connection applies the changes of the device's links only when it next runs.
   void apply_local_changes(TimePoint now);
-  void reply_to_payload(const RealtimePayload& payload, PathId reverse_path, TimePoint now);
+  void reply_to_payload(const RealtimePayload& payload, std::optional<ServerId> relay,
+                        PathId reverse_path, TimePoint now);
   void mark_due_checks(TimePoint now);
   [[nodiscard]] v2::Liveness::Demand get_demand(TimePoint now) const;
   [[nodiscard]] std::optional<v2::Priority> get_check_priority(TimePoint now) const;

@@ -8,9 +8,9 @@ namespace roamlink::v2 {
 namespace {
 
 // A connection expires 39 s after its last evidence, and must survive an outage of 30 s that starts
-// up to `kKeepaliveInterval` + 2 * `kKeepaliveStagger` after it.
+// before the next keepalive, with its stagger and one retry, is answered.
 constexpr Duration kKeepaliveInterval = 6s;
-constexpr Duration kKeepaliveStagger = 500ms;
+constexpr Duration kKeepaliveStagger = 300ms;
 // From here to the expiry, attempts are more frequent and rank as recovery.
 constexpr Duration kFinalSearchAge = 30s;
 constexpr Duration kFinalRetryInterval = 1s;
@@ -62,21 +62,25 @@ TimePoint Liveness::get_hold_time() const {
          input_clock_.get_stall_duration_since(recovery_time_);
 }
 
-PathId Liveness::handle_challenge(const RealtimePayload& payload, PathId reverse_path,
-                                  TimePoint now) {
+PathId Liveness::handle_challenge(const RealtimePayload& payload, std::optional<ServerId> relay,
+                                  PathId reverse_path, TimePoint now) {
   if (!payload.is_urgent) {
     // The peer's previous check was answered, so one keepalive serves both ends.
     evidence_time_ = now;
     return reverse_path;
   }
-  // The relay of an earlier response may have failed.
+  // The relay of an earlier response may have failed. That of the challenge works, and may be a
+  // home of the peer too.
   const std::optional<PathSnapshot> reverse = paths_.find_snapshot(reverse_path, now);
-  if (!reverse || !is_relayed(*reverse)) return reverse_path;
+  if (!relay || !reverse) return reverse_path;
   const auto has_same_link = [&](const PathSnapshot& path) {
     return is_relayed(path) && path.link == reverse->link;
   };
-  return select_in_turn(paths_.get_snapshots(now), reply_count_++, has_same_link)
-      .value_or(reverse_path);
+  const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);
+  for (const PathSnapshot& path : paths) {
+    if (has_same_link(path) && std::get<ServerId>(path.far_end) == *relay) return path.id;
+  }
+  return select_in_turn(paths, reply_count_++, has_same_link).value_or(reverse_path);
 }
 
 void Liveness::apply_answer() {
@@ -164,14 +168,16 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const auto is_direct = [priority](const PathSnapshot& each) {
     return priority == Priority::kRecovery ? !is_relayed(each) : each.kind == PathKind::kLocal;
   };
-  // The last attempts of a hold go through all relays of the peer at once.
-  const bool is_final = !demand.needs_path && now - get_evidence_time() >= kFinalSearchAge;
-  const std::size_t relay_count = is_final ? kHomeServerCount : 1;
+  // Time is short in the first retry of a keepalive and at the end of a hold; see
+  // `kKeepaliveInterval`. Those attempts go through all relays of the peer at once.
+  const bool is_wide = (index == 1 && priority == Priority::kUpkeep) ||
+                       (!demand.needs_path && now - get_evidence_time() >= kFinalSearchAge);
+  const std::size_t relay_count = is_wide ? kHomeServerCount : 1;
   const auto mark_path = [&](std::optional<PathId> each) {
     if (each) builder_.mark_field(DueField::kLivenessCheck, *each, priority, now);
   };
-  for (std::size_t offset = 0; offset < relay_count; ++offset)
-    mark_path(select_in_turn(paths, index * relay_count + offset, is_relayed));
+  for (std::size_t count = 0; count < relay_count; ++count)
+    mark_path(select_in_turn(paths, next_relay_index_++, is_relayed));
   mark_path(select_in_turn(paths, index, is_direct));
 }
 

@@ -30,8 +30,10 @@ class Liveness {
   Liveness(const CoreContext& context, DeviceId peer, PathSet& paths, PacketBuilder& builder,
            TimePoint now);
 
-  /// Records a challenge of the peer. Returns the path for its response, given `reverse_path`.
-  [[nodiscard]] PathId handle_challenge(const RealtimePayload& payload, PathId reverse_path,
+  /// Records a challenge of the peer that came through `relay`. Returns the path for its response,
+  /// given `reverse_path`.
+  [[nodiscard]] PathId handle_challenge(const RealtimePayload& payload,
+                                        std::optional<ServerId> relay, PathId reverse_path,
                                         TimePoint now);
   /// Makes the next attempt due, because the state or the links have changed.
   void expedite_attempt() { attempt_time_ = kDistantPast; }
@@ -71,6 +73,7 @@ class Liveness {
   TimePoint timeout_ = kNever;
   Duration rtt_{};  ///< Of the path of the check's first attempt.
   std::uint32_t attempt_count_ = 0;
+  std::uint16_t next_relay_index_ = 0;
   std::uint8_t reply_count_ = 0;
   bool has_lower_id_;
   bool has_sessions_ = false;

@@ -355,8 +355,8 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallb
         links_.get_group_sender().seal_packet(*call.member, payload, protector_, buffer);
     if (!packet.empty()) return packet;
   }
-  const bool has_only_frames = payload.clock_epoch == 0 &&
-                               payload.clock_report.empty() && !payload.refuses_frame_packets;
+  const bool has_only_frames =
+      payload.clock_epoch == 0 && payload.clock_report.empty() && !payload.refuses_frame_packets;
   if (path.kind == PathKind::kRelayed && allows_frame_packets_ && call.is_accepted &&
       has_only_frames && fits_frame_packet(payload)) {
     return seal_frame_packet(payload, protector_, buffer);

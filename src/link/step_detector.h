@@ -39,8 +39,8 @@ class StepDetector {
 
   /// More than a queue adds between two samples.
   static constexpr Duration kMinStep = 12ms;
-  /// Reported times are as coarse as a millisecond.
-  static constexpr Duration kMinTolerance = 2ms;
+  /// The baselines of several relays differ by a few milliseconds.
+  static constexpr Duration kMinTolerance = 6ms;
   static constexpr int kJitterFactor = 3;
 
   Duration last_delay_{};
