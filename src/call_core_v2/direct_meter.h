@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "link/link_estimator.h"
 
@@ -17,13 +16,13 @@ class DirectBaseline {
 
  private:
   TransitBaseline baseline_;
+  TransitBaseline rtt_baseline_;
   std::int64_t clock_offset_ = 0;  ///< Of the peer's timestamps, in ticks.
 };
 
 /// Estimates the queue of a direct path from the peer's feedback on its voice.
 ///
-/// A queue grows packet by packet. A delay that rises at once and then stays constant is a longer
-/// route, as when a mesh adds a hop, and counts as base delay until it falls.
+/// A longer route counts as base delay until the delay falls again.
 class DirectMeter {
  public:
   /// `delay` is from DirectBaseline.
@@ -41,23 +40,14 @@ class DirectMeter {
   [[nodiscard]] bool has_shortage() const { return has_shortage_; }
 
  private:
-  /// A delay that began with a step.
-  struct Plateau {
-    TimePoint start_time;
-    Duration delay{};
-  };
-
   /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue
   /// is learned a round trip late.
   static constexpr LinkEstimator::Rules kRules{.max_congestion_duration = 2s,
                                                .shortage_entry_delay = 600ms};
 
-  void detect_route_change(TimePoint send_time, Duration delay);
-
   LinkEstimator estimator_{kRules};
   Duration route_delay_{};
-  Duration last_delay_{};  ///< Above the baseline.
-  std::optional<Plateau> plateau_;
+  StepDetector steps_;
   bool has_shortage_ = false;
 };
 
