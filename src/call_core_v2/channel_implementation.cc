@@ -199,13 +199,22 @@ bool Channel::Implementation::may_announce_candidates() const {
   return has_transfers_ || links.empty() || !links.front().uplink.is_congested;
 }
 
+bool Channel::Implementation::has_distant_link() const {
+  if (calls_.is_empty()) return false;
+  const Duration max_delay = get_min_deadline() - clock_.get_clock().get_peer_margin();
+  return std::ranges::any_of(links_.get_snapshots(), [&](const v2::LinkSnapshot& link) {
+    return link.state == v2::LinkState::kUp && link.role <= v2::LinkRole::kStandby &&
+           2 * link.base_delay > max_delay;
+  });
+}
+
 std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint now) const {
   const bool needs_round_trip =
       !calls_.is_empty() && (receiver_.needs_check() || !clock_.get_clock().is_bounded());
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
   // The candidates of a silent connection wait for its next keepalive.
   if (!state_.has_due_candidates() || !may_announce_candidates()) return std::nullopt;
-  if (has_transfers_) return Priority::kRecovery;
+  if (has_transfers_ || has_distant_link()) return Priority::kRecovery;
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 

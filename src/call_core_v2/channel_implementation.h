@@ -57,6 +57,8 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
   [[nodiscard]] v2::Liveness::Demand get_demand(TimePoint now) const;
   [[nodiscard]] std::optional<v2::Priority> get_check_priority(TimePoint now) const;
   [[nodiscard]] bool may_announce_candidates() const;
+  /// Returns whether a link is so far from the pool that a like link of the peer needs its address.
+  [[nodiscard]] bool has_distant_link() const;
   [[nodiscard]] bool is_talking(TimePoint now) const { return now - talk_time_ < kVoiceDuration; }
   [[nodiscard]] bool has_frames(TimePoint now) const { return now - submit_time_ < kVoiceDuration; }
   [[nodiscard]] bool has_voice(TimePoint now) const;

@@ -67,6 +67,10 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   };
   situation.needs_direct_path |=
       std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
+  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt() && !situation.is_crowded) {
+    situation.search_time = primary->suspect_time + kRescueDelay;
+    situation.needs_direct_path |= now >= situation.search_time;
+  }
   return situation;
 }
 
@@ -86,12 +90,16 @@ void PathChecks::plan_checks(TimePoint now) {
       add_challenge(path, select_priority(path, situation), now);
     }
   }
+  if (situation.search_time > now) timeout_ = std::min(timeout_, situation.search_time);
   if (demand_.activity != Activity::kIdle) plan_exploration(now);
   if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
 }
 
 Priority PathChecks::select_priority(const Path& path, const Situation& situation) const {
   const bool has_lease = path.has_lease(situation.now);
+  // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
+  if (path.challenge_count < kRoundSize && !metrics_.is_link_congested(path.link) && lacks_timely_relay(path))
+    return Priority::kRecovery;
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     const bool may_be_open = situation.now - path.answer_time < kMinMappingLifetime;
@@ -134,6 +142,10 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
            std::clamp(outage / 4,
                       situation.is_crowded ? kMinCrowdedProbeInterval : kMinProbeInterval,
                       kMaxProbeInterval);
+  }
+  if (situation.search_time != kNever && request_time < situation.primary->suspect_time &&
+      metrics_.is_link_up(path.link)) {
+    return situation.search_time;
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
   const Path* primary = situation.primary;
@@ -192,6 +204,10 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   const bool is_in_use = path.traffic && situation.now - path.traffic->media_time < kMediaMemory;
   if (!is_in_use && !is_needed(path, situation))
     return std::min(time, get_rescue_time(path, situation));
+  // Only an answer tells which of the leased paths has survived what has hit the primary.
+  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt() && path.check_time < primary->suspect_time) {
+    return situation.now;
+  }
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
@@ -228,8 +244,13 @@ TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situatio
   return path.check_time + (is_vital ? std::min(delay, kMaxNeededRetryDelay) : delay);
 }
 
+bool PathChecks::lacks_timely_relay(const Path& path) const {
+  const std::optional<Duration> delay = table_.find_relayed_delay(path);
+  return delay && demand_.min_deadline != Duration{} && *delay + kDeadlineMargin > demand_.min_deadline;
+}
+
 bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
-  if (situation.needs_direct_path) return !has_better_pair(path, situation);
+  if (situation.needs_direct_path || lacks_timely_relay(path)) return !has_better_pair(path, situation);
   const LinkCandidates* remote = table_.find_remote_link(path);
   if (path.priority != PairPriority::kHigh && path.kind != PathKind::kLocal) {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
@@ -247,7 +268,7 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
 bool PathChecks::has_better_pair(const Path& path, const Situation& situation) const {
   // Files use all pairs of links, and without relays any of them may be the only one that works.
   const bool is_per_link_pair =
-      situation.needs_direct_path || demand_.activity == Activity::kTransferring;
+      situation.needs_direct_path || lacks_timely_relay(path) || demand_.activity == Activity::kTransferring;
   const auto rank = rank_pair(path, situation.now);
   return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     if (other.is_relayed() || other.link != path.link || other.is_in_doubt() ||

@@ -55,6 +55,8 @@ class PathChecks {
     bool has_usable_path = false;
     bool had_media = false;  ///< Recently enough that more is likely.
     const Path* primary = nullptr;
+    /// From then on, every path is tried, because none has replaced the primary.
+    TimePoint search_time = kNever;
   };
 
   [[nodiscard]] Situation assess_situation(TimePoint now) const;
@@ -72,6 +74,8 @@ class PathChecks {
   /// replace a primary that is in doubt.
   [[nodiscard]] TimePoint get_rescue_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_retry_time(const Path& path, const Situation& situation) const;
+  /// Returns whether no relay joins the links of the direct `path` within the deadline.
+  [[nodiscard]] bool lacks_timely_relay(const Path& path) const;
   /// Returns whether the connection keeps or seeks a lease for the direct `path`.
   [[nodiscard]] bool is_needed(const Path& path, const Situation& situation) const;
   /// Returns whether a better pair makes the check of `path` needless for now.
