@@ -27,6 +27,8 @@ constexpr Duration kAdoptionInterval = 1s;
 constexpr Duration kMaxSingleChallengeRtt = 120ms;
 // One lost report makes the primary suspect for less than this.
 constexpr Duration kRescueDelay = 50ms;
+// Of `InjectedDefects::checks_all_pairs`.
+constexpr Duration kAllPairsInterval = 2500ms;
 // A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
 constexpr Duration kMinMappingLifetime = 20s;
 // A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
@@ -58,16 +60,16 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
     const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
                           metrics_.is_link_up(path.link);
-    situation.needs_direct_path =
-        !may_work || (demand_.min_deadline != Duration{} &&
-                      metrics_.get_base_delay(path) + kDeadlineMargin > demand_.min_deadline);
+    situation.needs_direct_path = !may_work || !is_timely(path);
   }
   const auto is_in_pool = [](const LinkCandidates& link) {
     return !link.is_silent && !link.bindings.empty();
   };
   situation.needs_direct_path |=
       std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
-  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt() && !situation.is_crowded) {
+  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
+                                               primary != nullptr && primary->is_in_doubt() &&
+                                               !situation.is_crowded) {
     situation.search_time = primary->suspect_time + kRescueDelay;
     situation.needs_direct_path |= now >= situation.search_time;
   }
@@ -77,6 +79,8 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
 void PathChecks::plan_checks(TimePoint now) {
   due_checks_.clear();
   timeout_ = kNever;
+  if (table_.get_defects().checks_all_pairs && demand_.activity != Activity::kIdle)
+    return plan_all_checks(now);
   const Situation situation = assess_situation(now);
   for (const Path& path : table_.get_paths()) {
     const TimePoint time =
@@ -95,10 +99,22 @@ void PathChecks::plan_checks(TimePoint now) {
   if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
 }
 
+void PathChecks::plan_all_checks(TimePoint now) {
+  for (const Path& path : table_.get_paths()) {
+    const TimePoint time = path.is_triggered ? now : path.check_time + kAllPairsInterval;
+    if (time > now) {
+      timeout_ = std::min(timeout_, time);
+    } else {
+      due_checks_.push_back({path.id, Priority::kProof, path.is_relayed()});
+    }
+  }
+}
+
 Priority PathChecks::select_priority(const Path& path, const Situation& situation) const {
   const bool has_lease = path.has_lease(situation.now);
   // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
-  if (path.challenge_count < kRoundSize && !metrics_.is_link_congested(path.link) && lacks_timely_relay(path))
+  if (path.challenge_count < kRoundSize && !metrics_.is_link_congested(path.link) &&
+      lacks_timely_relay(path))
     return Priority::kRecovery;
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
@@ -205,21 +221,33 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   if (!is_in_use && !is_needed(path, situation))
     return std::min(time, get_rescue_time(path, situation));
   // Only an answer tells which of the leased paths has survived what has hit the primary.
-  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt() && path.check_time < primary->suspect_time) {
+  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
+                                               primary != nullptr && primary->is_in_doubt() &&
+                                               path.check_time < primary->suspect_time) {
     return situation.now;
   }
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
     if (demand_.activity == Activity::kTransferring || primary == nullptr ||
-        primary->is_in_doubt()) {
+        primary->is_in_doubt() || (!is_timely(*primary) && is_timely(path))) {
       time = std::min(time, path.check_time + kMinProbeInterval);
-    } else if (path.kind < primary->kind &&
-               (path.kind == PathKind::kLocal || !metrics_.is_contended(situation.now))) {
+    } else if (is_preferable(path, *primary, situation.now)) {
       time = std::min(time, path.check_time + kAdoptionInterval);
     }
   }
   return std::min(time, path.lease_time + kRenewalInterval);
+}
+
+bool PathChecks::is_timely(const Path& path) const {
+  return demand_.min_deadline == Duration{} ||
+         metrics_.get_base_delay(path) + kDeadlineMargin <= demand_.min_deadline;
+}
+
+bool PathChecks::is_preferable(const Path& direct, const Path& primary, TimePoint now) const {
+  return metrics_.get_base_delay(direct) + kDecisiveDelayGain <= metrics_.get_base_delay(primary) ||
+         (direct.kind < primary.kind &&
+          (direct.kind == PathKind::kLocal || !metrics_.is_contended(now)));
 }
 
 TimePoint PathChecks::get_rescue_time(const Path& path, const Situation& situation) const {
@@ -246,11 +274,13 @@ TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situatio
 
 bool PathChecks::lacks_timely_relay(const Path& path) const {
   const std::optional<Duration> delay = table_.find_relayed_delay(path);
-  return delay && demand_.min_deadline != Duration{} && *delay + kDeadlineMargin > demand_.min_deadline;
+  return delay && demand_.min_deadline != Duration{} &&
+         *delay + kDeadlineMargin > demand_.min_deadline;
 }
 
 bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
-  if (situation.needs_direct_path || lacks_timely_relay(path)) return !has_better_pair(path, situation);
+  if (situation.needs_direct_path || lacks_timely_relay(path))
+    return !has_better_pair(path, situation);
   const LinkCandidates* remote = table_.find_remote_link(path);
   if (path.priority != PairPriority::kHigh && path.kind != PathKind::kLocal) {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
@@ -267,8 +297,8 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
 
 bool PathChecks::has_better_pair(const Path& path, const Situation& situation) const {
   // Files use all pairs of links, and without relays any of them may be the only one that works.
-  const bool is_per_link_pair =
-      situation.needs_direct_path || lacks_timely_relay(path) || demand_.activity == Activity::kTransferring;
+  const bool is_per_link_pair = situation.needs_direct_path || lacks_timely_relay(path) ||
+                                demand_.activity == Activity::kTransferring;
   const auto rank = rank_pair(path, situation.now);
   return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     if (other.is_relayed() || other.link != path.link || other.is_in_doubt() ||

@@ -74,6 +74,10 @@ class PathChecks {
   /// replace a primary that is in doubt.
   [[nodiscard]] TimePoint get_rescue_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_retry_time(const Path& path, const Situation& situation) const;
+  /// Returns whether `path` meets the deadline without a queue.
+  [[nodiscard]] bool is_timely(const Path& path) const;
+  /// Returns whether `direct` would probably replace `primary` if it allowed media.
+  [[nodiscard]] bool is_preferable(const Path& direct, const Path& primary, TimePoint now) const;
   /// Returns whether no relay joins the links of the direct `path` within the deadline.
   [[nodiscard]] bool lacks_timely_relay(const Path& path) const;
   /// Returns whether the connection keeps or seeks a lease for the direct `path`.
@@ -82,6 +86,7 @@ class PathChecks {
   [[nodiscard]] bool has_better_pair(const Path& path, const Situation& situation) const;
   void add_challenge(const Path& path, Priority priority, TimePoint now);
   void plan_exploration(TimePoint now);
+  void plan_all_checks(TimePoint now);
 
   const PathTable& table_;
   const PathMetrics& metrics_;

@@ -29,12 +29,13 @@ class PathTable {
   [[nodiscard]] Path* find_path(PathId id);
   [[nodiscard]] const Path* find_path(PathId id) const;
   [[nodiscard]] const Path* find_direct_path(LinkId link, const SocketAddress& address) const;
+  [[nodiscard]] const InjectedDefects& get_defects() const { return context_.defects; }
   [[nodiscard]] const CandidateSet& get_peer_candidates() const { return peer_candidates_; }
   /// Returns null for a relayed path, and if the peer has not announced the link.
   [[nodiscard]] const LinkCandidates* find_remote_link(const Path& path) const;
 
-  /// Returns the least one-way delay through a relay between the links of the direct `path`, if both
-  /// have measured the pool.
+  /// Returns the least one-way delay through a relay between the links of the direct `path`, if
+  /// both have measured the pool.
   [[nodiscard]] std::optional<Duration> find_relayed_delay(const Path& path) const;
 
   void set_peer_candidates(CandidateSet set);

@@ -12,6 +12,9 @@
 
 namespace roamlink::v2 {
 
+/// A direct path that is this much faster than a relayed one is preferred also on a contended link.
+inline constexpr Duration kDecisiveDelayGain = 20ms;
+
 enum class PathState : std::uint8_t {
   kUnvalidated,  ///< Relayed and not in use, or direct without a lease.
   kValidating,   ///< The first request is not yet answered, and not overdue.

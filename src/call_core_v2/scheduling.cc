@@ -76,7 +76,10 @@ class PathSelection {
     const PathSnapshot* relayed = find_best([](const PathSnapshot& path) {
       return path.kind == PathKind::kRelayed && !is_suspect(path);
     });
-    if (relayed != nullptr) relayed_cost_ = relayed->cost;
+    if (relayed != nullptr) {
+      relayed_cost_ = relayed->cost;
+      relayed_delay_ = relayed->base_delay;
+    }
     has_relayed_slack_ =
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
   }
@@ -114,12 +117,15 @@ class PathSelection {
     });
   }
 
-  /// Prefers the relay of `primary`, which removes the duplicates, and then any relay.
+  /// Prefers the relay of `primary`, which removes the duplicates, then any relay, and then another
+  /// link of the peer.
   [[nodiscard]] const PathSnapshot* find_copy_path(const PathSnapshot& primary, LinkId link) const {
     const PathSnapshot* best = nullptr;
     const auto get_order = [&](const PathSnapshot& path) {
-      return std::tuple(path.state == PathState::kFailed, path.far_end != primary.far_end,
-                        path.kind != PathKind::kRelayed, is_suspect(path));
+      return std::tuple(path.state == PathState::kFailed,
+                        primary.kind == PathKind::kRelayed && path.far_end != primary.far_end,
+                        is_suspect(path), path.kind != PathKind::kRelayed,
+                        path.remote_link && path.remote_link == primary.remote_link);
     };
     for (const PathSnapshot& path : paths_) {
       if (path.link != link || path.id == primary.id || !path.may_send_media ||
@@ -195,7 +201,9 @@ class PathSelection {
     if (path.kind != PathKind::kRelayed && is_much_slower(path)) return Preference::kCostlyDirect;
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
-      const bool is_costly = (path.is_contended || needs_.prefers_fan_out) && has_relayed_slack_;
+      const bool is_decisive = path.base_delay + kDecisiveDelayGain <= relayed_delay_;
+      const bool is_costly =
+          ((path.is_contended && !is_decisive) || needs_.prefers_fan_out) && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -213,6 +221,7 @@ class PathSelection {
   std::optional<PathId> current_;
   std::optional<Duration> relayed_cost_;    ///< Of the best relayed path that may work.
   Duration least_delay_ = Duration::max();  ///< Of the paths that may work.
+  Duration relayed_delay_{};
   bool has_relayed_slack_ = false;
 };
 
