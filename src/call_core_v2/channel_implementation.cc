@@ -63,6 +63,7 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
   paths_.set_peer_candidates(std::move(handshake.paths.peer_candidates), now);
   if (const std::optional<Route>& route = handshake.direct_route)
     paths_.add_hint(route->remote, route->link);
+  if (handshake.live_relay) paths_.prefer_relay(*handshake.live_relay, now);
 }
 
 void Channel::Implementation::apply_local_changes(TimePoint now) {
@@ -101,15 +102,16 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   }
   receiver_.handle_payload(packet, *payload, *send_time, reverse_path, now);
   if (reverse_path && !context_.input_clock.is_request_expired())
-    reply_to_payload(*payload, *reverse_path, now);
+    reply_to_payload(*payload, packet.relay, *reverse_path, now);
   return PacketResult::kAccepted;
 }
 
-void Channel::Implementation::reply_to_payload(const RealtimePayload& payload, PathId reverse_path,
+void Channel::Implementation::reply_to_payload(const RealtimePayload& payload,
+                                               std::optional<ServerId> relay, PathId reverse_path,
                                                TimePoint now) {
   PathId path = reverse_path;
   if (payload.challenge) {
-    path = liveness_.handle_challenge(payload, reverse_path, now);
+    path = liveness_.handle_challenge(payload, relay, reverse_path, now);
     builder_.mark_response(payload, path, now);
     if (payload.responses.empty()) reply_path_ = path;
   }
@@ -197,13 +199,22 @@ bool Channel::Implementation::may_announce_candidates() const {
   return has_transfers_ || links.empty() || !links.front().uplink.is_congested;
 }
 
+bool Channel::Implementation::has_distant_link() const {
+  if (calls_.is_empty()) return false;
+  const Duration max_delay = get_min_deadline() - clock_.get_clock().get_peer_margin();
+  return std::ranges::any_of(links_.get_snapshots(), [&](const v2::LinkSnapshot& link) {
+    return link.state == v2::LinkState::kUp && link.role <= v2::LinkRole::kStandby &&
+           2 * link.base_delay > max_delay;
+  });
+}
+
 std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint now) const {
   const bool needs_round_trip =
       !calls_.is_empty() && (receiver_.needs_check() || !clock_.get_clock().is_bounded());
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
   // The candidates of a silent connection wait for its next keepalive.
   if (!state_.has_due_candidates() || !may_announce_candidates()) return std::nullopt;
-  if (has_transfers_) return Priority::kRecovery;
+  if (has_transfers_ || has_distant_link()) return Priority::kRecovery;
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 
@@ -281,7 +292,8 @@ void Channel::Implementation::review_paths(TimePoint now) {
 bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   advance_time_ = now;
   apply_local_changes(now);
-  if (state_.update_call_list(now)) {
+  const bool has_new_calls = state_.update_call_list(now);
+  if (has_new_calls) {
     liveness_.expedite_attempt();
     is_review_due_ = true;
   }
@@ -289,6 +301,10 @@ bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   builder_.drop_expired_packets(now);
   const bool is_reviewed = needs_review(now);
   if (is_reviewed) review_paths(now);
+  // The frames may depend on a new deadline or key.
+  if (has_new_calls && is_talking(now) && liveness_.has_confirmed_path_before()) {
+    if (const auto primary = sender_.find_primary(now)) builder_.send_call_list(*primary, now);
+  }
   sender_.send_frames(ignores_packing, now);
   if (is_reviewed) mark_due_checks(now);
   is_review_due_ = false;

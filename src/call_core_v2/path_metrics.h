@@ -17,6 +17,9 @@ class PathMetrics {
   /// `status.base_delay` is zero if unknown.
   void set_peer_status(const DownlinkStatus& status, TimePoint now);
 
+  /// Makes the other relays costlier for a moment, because `relay` has just answered.
+  void prefer_relay(ServerId relay, TimePoint now);
+
   [[nodiscard]] PathSnapshot make_snapshot(const Path& path, TimePoint now) const;
   [[nodiscard]] PathStatus make_status(const Path& path, bool is_active, TimePoint now) const;
   /// Returns `path.state`, or `kSuspect` if only its link is known to fail.
@@ -44,8 +47,10 @@ class PathMetrics {
   [[nodiscard]] bool is_link_congested(LinkId link) const;
   /// Returns whether the preferred link, its standby or the peer's downlink is contended.
   [[nodiscard]] bool is_contended(TimePoint now) const;
-  /// Returns whether none is, although `link` has carried enough voice to show it.
-  [[nodiscard]] bool is_known_uncontended(LinkId link, TimePoint now) const;
+  /// Returns whether one of them has a queue now, or may be about to get one after a move.
+  [[nodiscard]] bool is_crowded(TimePoint now) const;
+  /// Returns whether none has, although `link` has carried enough voice to show it.
+  [[nodiscard]] bool is_known_uncrowded(LinkId link, TimePoint now) const;
 
  private:
   [[nodiscard]] bool is_peer_contended(TimePoint now) const {
@@ -65,6 +70,8 @@ class PathMetrics {
   DownlinkStatus peer_status_;
   TimePoint peer_status_time_ = kDistantPast;
   TimePoint peer_contention_time_ = kDistantPast;
+  TimePoint preference_end_time_ = kDistantPast;
+  ServerId preferred_relay_{};
 };
 
 }  // namespace roamlink::v2
