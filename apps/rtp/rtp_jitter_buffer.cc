@@ -43,7 +43,7 @@ bool RtpJitterBuffer::add_packet(OpusRtpPacket packet) {
     return false;
   }
   const std::uint32_t sample_count = packet.sample_count;
-  if (sequence > played_sequence_ && packets_.try_emplace(sequence, std::move(packet)).second) {
+  if (sequence > played_sequence_ && packets_.emplace(sequence, std::move(packet)).second) {
     queued_count_ += sample_count;
   }
   return true;

@@ -82,7 +82,8 @@ def measure_delays_ms(directory: Path) -> list[float]:
     opus.opus_decoder_init(decoder, SAMPLE_RATE, 1)
     tone = 2**14 * np.sin(2 * np.pi * TONE_HZ * np.arange(FRAME_SAMPLE_COUNT) / SAMPLE_RATE)
     buffer = ctypes.create_string_buffer(2 * FRAME_SAMPLE_COUNT)
-    delays_ms, click_time = [], None
+    delays_ms: list[float] = []
+    click_time = None
     with LoopbackPool(directory) as pool:
         pool.start_servers()
         near, far = pool.create_bridge(), pool.create_bridge()

@@ -108,6 +108,11 @@ def check_calls(prefix, pool):
     process.kill()
     check_audio(prefix, pool, far)
 
+    console = pool.create_bridge()
+    rtp_option = console.option.replace("--udp-bridge", "--rtp-bridge")
+    pool.start_process(roamlink, "call", f"--state-dir={devices}/carol", "bob", rtp_option)
+    assert next(console.iterate_frames(20))[:2] == bytes([0x80, 0x80 | 111])
+
 
 def check_audio(prefix, pool, far):
     """Sends Opus to bob's bridge `far` from programs that use the installed audio library."""
