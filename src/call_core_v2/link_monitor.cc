@@ -6,7 +6,7 @@ namespace roamlink::v2 {
 namespace {
 
 // Assumed until a server has answered.
-constexpr Duration kInitialBaseDelay = 40ms;
+constexpr Duration kInitialBaseDelay = 30ms;
 // What is known of a relay is dropped after this long without use.
 constexpr Duration kRelayStateLifetime = 60s;
 // A report does not say when a flow's previous packets were sent.
@@ -97,7 +97,9 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   uplink.report_time = now;
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
-  uplink.baseline.add_sample(report.echo, report.arrival, uplink_.get_limit(now), now);
+  LinkLimit known = uplink_.get_limit(now);
+  known.queue_delay = std::max(known.queue_delay, estimate_uplink_queue(uplink, now - send_time, now));
+  uplink.baseline.add_sample(report.echo, report.arrival, known, now);
   const Duration least_rtt = std::min(uplink.min_rtt, home_rtt_.value_or(uplink.min_rtt));
   const Duration extra_delay = uplink.baseline.limit_delay(now - send_time - least_rtt, now);
   for (std::size_t age = report.transit_differences.size(); age > 0; --age) {
@@ -108,6 +110,17 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   }
   add_uplink_sample(send_time, extra_delay, has_voice, now);
   uplink_.record_delivery(sent_count, received_count, now);
+}
+
+Duration LinkMonitor::estimate_uplink_queue(const Uplink& uplink, Duration rtt, TimePoint now) const {
+  if (!home_rtt_) return {};
+  // The homes lie in different zones, so no relay is expected beyond the farthest.
+  Duration max_extra_delay{};
+  for (const RelayBinding& binding : link_.candidates.bindings)
+    max_extra_delay = std::max<Duration>(max_extra_delay, binding.extra_delay);
+  const LinkLimit downlink = downlink_.get_limit(now);
+  return rtt - std::min(uplink.min_rtt, *home_rtt_ + 2 * max_extra_delay) -
+         std::max(downlink.queue_delay, min_downlink_queue_) - downlink.threshold;
 }
 
 void LinkMonitor::add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice,
@@ -136,6 +149,7 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
+  min_downlink_queue_ = reachability.min_downlink_queue;
   if (reachability.sample_send_time != proof_send_time_ && !health_.has_timeout())
     poll_time_ = kNever;
   proof_send_time_ = reachability.sample_send_time;

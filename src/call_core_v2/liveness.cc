@@ -16,6 +16,7 @@ constexpr Duration kFinalSearchAge = 30s;
 constexpr Duration kFinalRetryInterval = 1s;
 // Also the interval between attempts while a frame or a new call is waiting.
 constexpr Duration kMinAttemptInterval = 200ms;
+constexpr Duration kCongestedAttemptInterval = 1s;
 constexpr Duration kMinSilentRetryInterval = 500ms;
 constexpr Duration kMaxRetryInterval = 2s;
 // Outlasts two lost attempts.
@@ -121,6 +122,9 @@ TimePoint Liveness::get_keepalive_time() const {
 }
 
 Duration Liveness::get_retry_interval(const Demand& demand) const {
+  // Frames keep asking the relays, so a congested link spares the search beside them.
+  if (demand.needs_path && is_congested_ && !demand.check && has_confirmed_path_before())
+    return kCongestedAttemptInterval;
   if (demand.needs_path) return kMinAttemptInterval;
   const bool is_final = attempt_time_ - get_evidence_time() >= kFinalSearchAge;
   const Duration min_interval =
@@ -158,8 +162,10 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   if (!has_check()) {
     check_time_ = now;
     if (!path) path = paths_.find_control_path(now);
-    if (const auto snapshot = path ? paths_.find_snapshot(*path, now) : std::nullopt)
+    if (const auto snapshot = path ? paths_.find_snapshot(*path, now) : std::nullopt) {
       rtt_ = 2 * (snapshot->base_delay + snapshot->queue_delay);
+      is_congested_ = snapshot->is_congested;
+    }
   }
   const std::uint32_t index = attempt_count_++;
   if (path) return builder_.mark_field(DueField::kLivenessCheck, *path, priority, now);

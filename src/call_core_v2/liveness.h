@@ -75,6 +75,7 @@ class Liveness {
   std::uint32_t attempt_count_ = 0;
   std::uint16_t next_relay_index_ = 0;
   std::uint8_t reply_count_ = 0;
+  bool is_congested_ = false;  ///< The path of the first attempt is.
   bool has_lower_id_;
   bool has_sessions_ = false;
   bool needs_answer_ = true;  ///< Only an answer ends the recovery.

@@ -14,6 +14,8 @@ namespace roamlink {
 inline constexpr float kMinLevel = -0.25F;
 /// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
 inline constexpr Duration kContentionMemory = 60s;
+/// This much voice shows whether other devices compete for a link.
+inline constexpr Duration kMinVoiceDuration = 1s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
@@ -65,6 +67,8 @@ class LinkEstimator {
     Duration max_congestion_duration = 20s;
     /// How long the level must have been near 0 before a queue starts a shortage.
     Duration shortage_entry_delay = 300ms;
+    /// Talkspurts start at level 0 until this much voice has met no contention.
+    Duration min_voice_duration = kMinVoiceDuration;
   };
 
   LinkEstimator() = default;
@@ -86,7 +90,7 @@ class LinkEstimator {
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
   /// Returns the level at which voice starts after a silence.
-  [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) ? 0 : 1; }
+  [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) || voice_duration_ < rules_.min_voice_duration ? 0 : 1; }
   [[nodiscard]] bool is_contended(TimePoint now) const {
     return now - contention_time_ < kContentionMemory;
   }

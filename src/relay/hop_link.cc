@@ -15,7 +15,8 @@ constexpr Duration kBaseRttLifetime = 10s;
 constexpr Duration kLongRtt = 220ms;
 // For the queue and the jitter of one round trip.
 constexpr Duration kAnswerMargin = 20ms;
-constexpr Duration kMinReportInterval = 60ms;
+// Behind a queue every packet is due for an answer, and more reports would lengthen that queue.
+constexpr Duration kMinReportInterval = 100ms;
 constexpr unsigned kTrailerCountModulus = 16;
 
 }  // namespace

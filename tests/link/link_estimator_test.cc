@@ -52,7 +52,10 @@ class LinkEstimatorTest : public testing::Test {
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
-TEST_F(LinkEstimatorTest, StartsLowOnlyWhileContended) {
+TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
+  EXPECT_EQ(get_limit().level, 0);
+  send_packets(1100ms);
+  pause_for(1s);
   EXPECT_EQ(get_limit().level, 1);
   send_packets(1s);
   send_packets(100ms, 6ms);
