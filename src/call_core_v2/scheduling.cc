@@ -13,6 +13,8 @@ constexpr Duration kSwitchMargin = 10ms;
 // A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
 // preferred there if it leaves this much of the deadline for jitter.
 constexpr Duration kMinRelayedSlack = 8ms;
+// A link with a longer queue takes no copies through a second relay.
+constexpr Duration kMaxRecoveryQueueDelay = 15ms;
 
 constexpr std::uint8_t kMaxFramesPerPacket = 3;
 // For larger frames, the headers that packing saves are not worth its delay.
@@ -57,6 +59,10 @@ bool is_undeliverable(const PathSnapshot& path) {
   return path.kind == PathKind::kRelayed && path.answer_time >= path.suspect_time;
 }
 
+bool has_answered(const PathSnapshot& path, TimePoint time) {
+  return path.state == PathState::kUsable && path.answer_time >= time;
+}
+
 Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
 }
@@ -84,15 +90,16 @@ class PathSelection {
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
   }
 
-  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current) const {
+  /// `suspect_time` is the start of the current recovery, or `kNever`.
+  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current, TimePoint suspect_time) const {
     const PathSnapshot* best = find_best([](const PathSnapshot&) { return true; });
     if (current == nullptr || !current->may_send_media) return best;
-    if (current->state == PathState::kSuspect && is_link_up(current->link)) {
+    if (suspect_time != kNever && !has_answered(*current, suspect_time)) {
       // The link, the relay or the listener may have failed, and only an answer tells which.
-      const PathSnapshot* answered = find_best([&](const PathSnapshot& path) {
-        return path.state == PathState::kUsable && path.answer_time >= current->suspect_time;
-      });
-      return answered != nullptr ? answered : current;
+      const PathSnapshot* answered =
+          find_best([&](const PathSnapshot& path) { return has_answered(path, suspect_time); });
+      if (answered != nullptr) return answered;
+      if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
                          get_health(*current) <= Health::kShortage;
@@ -137,6 +144,13 @@ class PathSelection {
     return best != nullptr && best->state != PathState::kFailed ? best : nullptr;
   }
 
+  /// Returns the best path from `link` that may work and avoids the relay of `primary`, or null.
+  [[nodiscard]] const PathSnapshot* find_other_relay(const PathSnapshot& primary, LinkId link) const {
+    return find_best([&](const PathSnapshot& path) {
+      return path.kind == PathKind::kRelayed && path.link == link && path.far_end != primary.far_end && !is_suspect(path);
+    });
+  }
+
   /// Returns one path per link through another relay than that of `primary`, and that relay's paths
   /// on the other links. Whether a link or a relay has failed, one of these avoids it.
   [[nodiscard]] absl::InlinedVector<PathId, 4> select_probes(const PathSnapshot& primary) const {
@@ -169,6 +183,7 @@ class PathSelection {
     const Health health = get_health(path);
     // Of paths that are all too slow, the fastest is best.
     const Preference preference = health == Health::kSlow ? Preference{} : get_preference(path);
+    if (path.state != PathState::kUsable) penalty += kSwitchMargin;
     return {health, preference, path.cost + penalty};
   }
 
@@ -249,9 +264,10 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
-    if (path != nullptr) plan.copies.push_back(path->id);
+    if (path != nullptr && std::ranges::count(plan.copies, path->id) == 0) plan.copies.push_back(path->id);
   };
-  const bool is_confirmed = primary.state == PathState::kUsable;
+  const bool is_recovering = plan.suspect_time != kNever;
+ const bool is_confirmed = primary.state == PathState::kUsable && !is_recovering;
   const bool is_local = primary.kind == PathKind::kLocal;
   const LinkSnapshot* standby = selection.find_standby_link(primary);
   const bool has_standby_room =
@@ -264,12 +280,18 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
              (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
-  // A relay on the primary's own link replaces a failed relay, or reaches the listener's standby.
+  // The relay may have failed, alone or with the link. But a queue explains a late answer too.
+  if (is_recovering && primary.state != PathState::kFailed && !is_undeliverable(primary) &&
+      primary.queue_delay < kMaxRecoveryQueueDelay) {
+    add_copy(selection.find_other_relay(primary, primary.link));
+    if (standby != nullptr && standby->uplink.queue_delay < kMaxRecoveryQueueDelay)
+      add_copy(selection.find_other_relay(primary, standby->id));
+  }
+  // A relay on the primary's own link reaches the listener's standby.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
       sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
-  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested &&
-                          !is_undeliverable(primary))) {
+  if (covers_listener || (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }
@@ -306,14 +328,16 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   const PathSelection selection(paths, links, needs, previous.primary);
   const auto found = std::ranges::find(paths, previous.primary, &PathSnapshot::id);
   const PathSnapshot* current = found == paths.end() ? nullptr : &*found;
-  const PathSnapshot* primary = selection.select_primary(current);
+  TimePoint suspect_time = kNever;
+  if (current != nullptr && current->state != PathState::kUnvalidated)
+    suspect_time = std::min(previous.suspect_time, current->suspect_time);
+  const PathSnapshot* primary = selection.select_primary(current, suspect_time);
   if (primary == nullptr) return {};
 
-  PathPlan plan{.primary = primary->id, .suspect_time = primary->suspect_time};
+  PathPlan plan{.primary = primary->id, .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
-  if (primary != current) {
-    plan.needs_retransmission = current == nullptr || is_suspect(*current);
-  } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
+  plan.needs_retransmission = primary != current && (current == nullptr || suspect_time != kNever);
+  if (plan.suspect_time != kNever && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
     // The relays of a group's listeners are probed once for all of them.
     if (!needs.prefers_fan_out) plan.probes = selection.select_probes(*primary);

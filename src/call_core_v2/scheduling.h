@@ -41,11 +41,12 @@ struct StreamNeeds {
 struct PathPlan {
   std::optional<PathId> primary;  ///< Absent if no path allows media.
   absl::InlinedVector<PathId, 2> copies;
-  /// Set only in the first plan after `primary` has become suspect.
+  /// Set only in the first plan of a recovery.
   absl::InlinedVector<PathId, 4> probes;
-  /// The primary has become suspect since the previous plan, or was replaced because it was.
+  /// A recovery has started since the previous plan, or has replaced the primary.
   bool needs_retransmission = false;
-  TimePoint suspect_time = kNever;  ///< Of `primary`.
+  /// When a primary became suspect, unless `primary` has answered since: the start of a recovery.
+  TimePoint suspect_time = kNever;
 };
 
 /// How a stream spends its budget.

@@ -117,15 +117,15 @@ TEST_F(SelectPathsTest, ProbesAndRetransmitsOncePerSuspicion) {
   suspect_primary();
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
   EXPECT_TRUE(plan_.needs_retransmission);
-  EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
+  EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
   EXPECT_THAT(plan_.probes, ElementsAre(kWifiSecondRelay, kLteSecondRelay, kLteFirstRelay));
   EXPECT_FALSE(update_plan().needs_retransmission);
   EXPECT_THAT(plan_.probes, IsEmpty());
 }
 
-TEST_F(SelectPathsTest, AddsNoCopyToACongestedLink) {
+TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
   suspect_primary();
-  get_path(kWifiFirstRelay).is_congested = true;
+  get_path(kWifiFirstRelay).queue_delay = 20ms;
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
 }
 
@@ -135,6 +135,19 @@ TEST_F(SelectPathsTest, TakesTheFirstPathThatAnswers) {
   record_answer(kLteSecondRelay, kNow + 50ms);
   EXPECT_EQ(update_plan().primary, kLteSecondRelay);
   EXPECT_TRUE(plan_.needs_retransmission);
+}
+
+TEST_F(SelectPathsTest, RecoversFromTheFailureOfALinkAndARelayTogether) {
+  suspect_primary();
+  update_plan();
+  links_ = {{.id = kLte, .role = LinkRole::kPreferred},
+            {.id = kWifi, .state = LinkState::kSuspect, .role = LinkRole::kStandby}};
+  get_path(kWifiSecondRelay).state = PathState::kSuspect;
+  EXPECT_EQ(update_plan().primary, kLteFirstRelay);
+  EXPECT_THAT(plan_.copies, testing::Contains(kLteSecondRelay));
+  record_answer(kLteSecondRelay, kNow + 60ms);
+  EXPECT_EQ(update_plan().primary, kLteSecondRelay);
+  EXPECT_EQ(plan_.suspect_time, kNever);
 }
 
 TEST_F(SelectPathsTest, KeepsAPrimaryThatAnswersLate) {
