@@ -42,8 +42,8 @@ class DirectMeter {
  private:
   /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue
   /// is learned a round trip late.
-  static constexpr LinkEstimator::Rules kRules{.max_congestion_duration = 2s,
-                                               .shortage_entry_delay = 600ms, .min_voice_duration = {}};
+  static constexpr LinkEstimator::Rules kRules{
+      .max_congestion_duration = 2s, .shortage_entry_delay = 600ms, .min_voice_duration = {}};
 
   LinkEstimator estimator_{kRules};
   Duration route_delay_{};

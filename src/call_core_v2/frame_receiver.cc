@@ -222,7 +222,8 @@ void FrameReceiver::advance(TimePoint now) {
       state_timeout_ = kNever;
       // Most silences are unmarked ends of talkspurts, and a relay reports a failure by itself.
       const std::span<const LinkSnapshot> links = links_.get_snapshots();
-      if (!is_frame_relayed_ || links.empty() || !links.front().uplink.is_contended) check_time_ = now;
+      if (!is_frame_relayed_ || links.empty() || !links.front().uplink.is_contended)
+        check_time_ = now;
     }
   }
   if (now >= feedback_time_) mark_feedback(direct_path_, now);

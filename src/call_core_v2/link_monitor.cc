@@ -98,7 +98,8 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
   LinkLimit known = uplink_.get_limit(now);
-  known.queue_delay = std::max(known.queue_delay, estimate_uplink_queue(uplink, now - send_time, now));
+  known.queue_delay =
+      std::max(known.queue_delay, estimate_uplink_queue(uplink, now - send_time, now));
   uplink.baseline.add_sample(report.echo, report.arrival, known, now);
   const Duration least_rtt = std::min(uplink.min_rtt, home_rtt_.value_or(uplink.min_rtt));
   const Duration extra_delay = uplink.baseline.limit_delay(now - send_time - least_rtt, now);
@@ -112,7 +113,8 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   uplink_.record_delivery(sent_count, received_count, now);
 }
 
-Duration LinkMonitor::estimate_uplink_queue(const Uplink& uplink, Duration rtt, TimePoint now) const {
+Duration LinkMonitor::estimate_uplink_queue(const Uplink& uplink, Duration rtt,
+                                            TimePoint now) const {
   if (!home_rtt_) return {};
   // The homes lie in different zones, so no relay is expected beyond the farthest.
   Duration max_extra_delay{};

@@ -118,7 +118,8 @@ class LinkMonitor {
   void schedule_poll(TimePoint time);
   /// Returns the part of `rtt` that only a queue on the uplink explains. A baseline that starts
   /// within a standing queue would not show it.
-  [[nodiscard]] Duration estimate_uplink_queue(const Uplink& uplink, Duration rtt, TimePoint now) const;
+  [[nodiscard]] Duration estimate_uplink_queue(const Uplink& uplink, Duration rtt,
+                                               TimePoint now) const;
   void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
 
   const LocalLink& link_;
@@ -128,7 +129,7 @@ class LinkMonitor {
   std::vector<Uplink> uplinks_;
   absl::InlinedVector<RelayStream, 3> streams_;
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
-  Duration min_downlink_queue_{};  ///< That the last proof met.
+  Duration min_downlink_queue_{};     ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
   bool is_responsive_ = true;

@@ -91,7 +91,8 @@ class PathSelection {
   }
 
   /// `suspect_time` is the start of the current recovery, or `kNever`.
-  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current, TimePoint suspect_time) const {
+  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current,
+                                                   TimePoint suspect_time) const {
     const PathSnapshot* best = find_best([](const PathSnapshot&) { return true; });
     if (current == nullptr || !current->may_send_media) return best;
     if (suspect_time != kNever && !has_answered(*current, suspect_time)) {
@@ -145,9 +146,11 @@ class PathSelection {
   }
 
   /// Returns the best path from `link` that may work and avoids the relay of `primary`, or null.
-  [[nodiscard]] const PathSnapshot* find_other_relay(const PathSnapshot& primary, LinkId link) const {
+  [[nodiscard]] const PathSnapshot* find_other_relay(const PathSnapshot& primary,
+                                                     LinkId link) const {
     return find_best([&](const PathSnapshot& path) {
-      return path.kind == PathKind::kRelayed && path.link == link && path.far_end != primary.far_end && !is_suspect(path);
+      return path.kind == PathKind::kRelayed && path.link == link &&
+             path.far_end != primary.far_end && !is_suspect(path);
     });
   }
 
@@ -264,10 +267,11 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
-    if (path != nullptr && std::ranges::count(plan.copies, path->id) == 0) plan.copies.push_back(path->id);
+    if (path != nullptr && std::ranges::count(plan.copies, path->id) == 0)
+      plan.copies.push_back(path->id);
   };
   const bool is_recovering = plan.suspect_time != kNever;
- const bool is_confirmed = primary.state == PathState::kUsable && !is_recovering;
+  const bool is_confirmed = primary.state == PathState::kUsable && !is_recovering;
   const bool is_local = primary.kind == PathKind::kLocal;
   const LinkSnapshot* standby = selection.find_standby_link(primary);
   const bool has_standby_room =
@@ -291,7 +295,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
       sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
-  if (covers_listener || (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
+  if (covers_listener ||
+      (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }
@@ -334,7 +339,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   const PathSnapshot* primary = selection.select_primary(current, suspect_time);
   if (primary == nullptr) return {};
 
-  PathPlan plan{.primary = primary->id, .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
+  PathPlan plan{.primary = primary->id,
+                .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
   plan.needs_retransmission = primary != current && (current == nullptr || suspect_time != kNever);
   if (plan.suspect_time != kNever && previous.suspect_time == kNever) {

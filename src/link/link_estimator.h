@@ -90,7 +90,9 @@ class LinkEstimator {
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
   /// Returns the level at which voice starts after a silence.
-  [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) || voice_duration_ < rules_.min_voice_duration ? 0 : 1; }
+  [[nodiscard]] float get_start_level(TimePoint now) const {
+    return is_contended(now) || voice_duration_ < rules_.min_voice_duration ? 0 : 1;
+  }
   [[nodiscard]] bool is_contended(TimePoint now) const {
     return now - contention_time_ < kContentionMemory;
   }
