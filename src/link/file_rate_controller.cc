@@ -163,7 +163,7 @@ void FileRateController::decrease_rate(double available_rate, TimePoint now) {
 }
 
 void FileRateController::leave_headroom(double ratio, TimePoint now) {
-  if (ratio > 0) sharing_time_ = now;
+  if (ratio > 0) setting_.sharing_time = now;
   const double weight = std::min(kSharedRate / get_total_rate(), 1.0) / get_speedup();
   setting_.rate = std::max(setting_.rate * (1 - weight * ratio), kMinRate);
   setting_.headroom_end_time =
@@ -217,7 +217,7 @@ void FileRateController::continue_queue_period(const FileSample& sample, double 
     if (sample.send_time >= queue_->start_time) {
       leave_headroom(0, now);
       // Only the startup overshoots its own link by that much.
-      if (queue_->previous_setting.state != State::kStartup) sharing_time_ = now;
+      if (queue_->previous_setting.state != State::kStartup) setting_.sharing_time = now;
     }
     setting_.queue_rate = 0;
   } else if (to_seconds(sample.send_time - setting_.decrease_time) > kSettlingTime &&
@@ -306,7 +306,8 @@ void FileRateController::yield_to_voice(TimePoint now) {
 
 void FileRateController::restart() {
   setting_ = {.rate = std::max(setting_.rate / 4, get_initial_rate()),
-              .headroom_end_time = setting_.headroom_end_time};
+              .headroom_end_time = setting_.headroom_end_time,
+.sharing_time = setting_.sharing_time};
   max_delivery_rate_ = queue_delay_ = 0;
   queue_.reset();
 }
@@ -323,7 +324,7 @@ double FileRateController::get_pacing_rate(TimePoint now) const {
 }
 
 bool FileRateController::shares_link(TimePoint now) const {
-  return now - sharing_time_ < to_duration(2 * kHeadroomTime);
+  return now - setting_.sharing_time < to_duration(2 * kHeadroomTime);
 }
 
 double FileRateController::get_window() const {

@@ -45,6 +45,8 @@ class FileRateController {
   void handle_move(TimePoint move_time);
   /// Sends only a trickle for a few round trips, because a queue is limiting a call.
   void yield_to_voice(TimePoint now);
+  /// Records that other traffic has met a queue on the link.
+  void record_sharing(TimePoint now) { setting_.sharing_time = now; }
   /// Starts low again, because the path answers after an outage or an idle period.
   void restart();
 
@@ -70,6 +72,7 @@ class FileRateController {
     bool is_rate_stable = false;  ///< The last queue appeared near `queue_rate` again.
     TimePoint decrease_time = kDistantPast;
     TimePoint headroom_end_time = kDistantPast;
+    TimePoint sharing_time = kDistantPast;  ///< Of the last sign of other traffic.
   };
 
   /// A period in which the queue delay stays above the threshold.
@@ -126,7 +129,6 @@ class FileRateController {
   double max_delivery_rate_ = 0;  ///< Since the startup began.
   TimePoint sample_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
-  TimePoint sharing_time_ = kDistantPast;  ///< Of the last sign of other traffic.
   bool serves_calls_ = false;
   TimePoint trickle_end_time_ = kDistantPast;
   /// Since when the RTT has been too long for voice, and the sender starved or competing.

@@ -39,6 +39,8 @@ PathSender::PathSender(const FilePath& path, PacketSpace space, Duration extra_q
       delivered_time_(now),
       pacing_time_(now) {
   estimate_.set_initial_delay(path.rtt / 2, false);
+  // A queue from before this path is not its own.
+  if (path.max_bytes_per_s) controller_.record_sharing(now);
 }
 
 Duration PathSender::get_packet_interval(const SentPacket& packet) {
