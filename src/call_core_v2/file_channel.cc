@@ -94,10 +94,10 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
-    path.serves_calls = links_.has_calls();
+    path.serves_calls = silence < kContentionMemory;
     path.limits_voice = option.has_shortage && silence < kMaxTalkPause;
     path.move_time = links_.find_snapshot(path.local_link)->move_time;
-    if (path.serves_calls) path.max_bytes_per_s = get_max_rate(option, silence, now);
+    if (links_.has_calls()) path.max_bytes_per_s = get_max_rate(option, silence, now);
   }
   // Each path has a minimum rate, and all of them may cross the link that is full.
   if (links_.has_calls() && std::ranges::any_of(options, &Option::has_shortage)) {
@@ -109,12 +109,14 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
 
 std::optional<double> FileChannel::get_max_rate(const Option& option, Duration silence,
                                                 TimePoint now) const {
-  // The queue may be at the peer, which the allowance of the local link does not show.
-  if (option.is_congested && silence < kMaxTalkPause) return FileAllowance::kMinBytesPerS;
   const LinkId link = option.path.local_link;
   const std::optional<double> allowance = links_.find_snapshot(link)->uplink.file_bytes_per_s;
+  const auto path_count = static_cast<double>(links_.get_file_paths(link).get_path_count(now));
+  // The queue may be at the peer, which the allowance of the local link does not show.
+  if (option.is_congested && silence < kMaxTalkPause)
+    return FileAllowance::kMinBytesPerS / path_count;
   if (option.is_local || !allowance) return std::nullopt;
-  return *allowance / static_cast<double>(links_.get_file_paths(link).get_path_count(now));
+  return *allowance / path_count;
 }
 
 FileChannel::Options FileChannel::select_options(TimePoint now) {

@@ -23,6 +23,11 @@ constexpr double kMaxVoiceRtt = 0.220;
 /// that it leaves is a larger part of its rate.
 constexpr double kSharedRate = 250'000;
 
+/// The most that a cap takes from a sender, 8 Mbit/s: the rate of over a hundred calls.
+constexpr double kMaxCappedRate = 1'000'000;
+/// Below 100 kbit/s, even a small packet delays a frame by more than its interval.
+constexpr double kThinLinkRate = 12'500;
+
 /// The queue that growth may build before its feedback arrives, from `kSharedRate` on.
 constexpr double kOvershootDelay = 0.026;
 /// The part of it that remains while the sender leaves headroom.
@@ -117,8 +122,8 @@ void FileRateController::handle_sample(const FileSample& sample, const DelayEsti
   max_delivery_rate_ = std::max(max_delivery_rate_, sample.delivery_rate);
   // The rate grows only while it is used, and a pause of the acknowledgements proves nothing.
   const double tested_rate = setting_.state == State::kStartup ? sample.send_rate : setting_.rate;
-  const bool is_rate_used =
-      sample.delivery_rate >= tested_rate / 2 && sample.send_time >= trickle_end_time_;
+  const bool is_rate_used = !sample.is_capped && sample.delivery_rate >= tested_rate / 2 &&
+                            sample.send_time >= trickle_end_time_;
   const double max_time = 2 * std::max(get_feedback_delay(), get_packet_interval(sample));
   const double elapsed_time =
       std::min(to_seconds(now - std::exchange(sample_time_, now)), is_rate_used ? max_time : 0);
@@ -307,7 +312,7 @@ void FileRateController::yield_to_voice(TimePoint now) {
 void FileRateController::restart() {
   setting_ = {.rate = std::max(setting_.rate / 4, get_initial_rate()),
               .headroom_end_time = setting_.headroom_end_time,
-.sharing_time = setting_.sharing_time};
+              .sharing_time = setting_.sharing_time};
   max_delivery_rate_ = queue_delay_ = 0;
   queue_.reset();
 }
@@ -323,8 +328,13 @@ double FileRateController::get_pacing_rate(TimePoint now) const {
   return std::max(rate - (is_moving ? kMoveReserve / get_speedup() : 0), kMinRate);
 }
 
-bool FileRateController::shares_link(TimePoint now) const {
-  return now - setting_.sharing_time < to_duration(2 * kHeadroomTime);
+double FileRateController::get_capped_rate(double cap, TimePoint now) const {
+  const double rate = get_pacing_rate(now);
+  const bool shares_link = now - setting_.sharing_time < to_duration(2 * kHeadroomTime);
+  // On a link of its own, a sender stays just below the capacity, which no cap achieves.
+  if (!shares_link && rate >= kThinLinkRate) return rate;
+  // As with headroom, a fast sender gives up only a part, and less where jitter hides a queue.
+  return std::clamp(cap, rate - kMaxCappedRate / get_speedup(), rate);
 }
 
 double FileRateController::get_window() const {

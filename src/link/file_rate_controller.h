@@ -23,6 +23,7 @@ struct FileSample {
   double connection_rate = 0;
   /// This device has talked within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
+  bool is_capped = false;  ///< `send_rate` was a cap, so the packet has not tested the rate.
 };
 
 /// Sets the rate of files on one path. The rate rises until a queue appears, and then falls until
@@ -51,9 +52,9 @@ class FileRateController {
   void restart();
 
   [[nodiscard]] double get_pacing_rate(TimePoint now) const;
-  /// Returns whether the sender has recently seen other traffic, or a move. Otherwise its queues
-  /// have been its own.
-  [[nodiscard]] bool shares_link(TimePoint now) const;
+  /// Returns the pacing rate, lowered toward `cap` if the link has recently had other traffic or a
+  /// move, or is thin.
+  [[nodiscard]] double get_capped_rate(double cap, TimePoint now) const;
   /// Returns the most bytes in flight. The path allows a few packets even if this is 0.
   [[nodiscard]] double get_window() const;
 

@@ -12,8 +12,6 @@ namespace {
 /// Packets become small below 200 kbit/s and full above 400 kbit/s.
 constexpr double kSmallPacketRate = 25'000;
 constexpr double kFullPacketRate = 50'000;
-/// Below 100 kbit/s, even a small packet delays a frame by more than its interval.
-constexpr double kThinLinkRate = 12'500;
 constexpr std::size_t kMinWindowPacketCount = 4;
 /// The pacer makes up for a timer that is late by at most this.
 constexpr Duration kMaxPacingCredit = 3ms;
@@ -49,11 +47,8 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 }
 
 double PathSender::get_pacing_rate(TimePoint now) const {
-  const double rate = controller_.get_pacing_rate(now);
-  // The controller keeps a link of its own full without a standing queue, which no cap can.
-  const bool has_own_link = !controller_.shares_link(now) && rate >= kThinLinkRate;
-  if (!path_.max_bytes_per_s || has_own_link) return rate;
-  return std::min(rate, *path_.max_bytes_per_s);
+  return path_.max_bytes_per_s ? controller_.get_capped_rate(*path_.max_bytes_per_s, now)
+                               : controller_.get_pacing_rate(now);
 }
 
 bool PathSender::is_blocked() const {
@@ -126,6 +121,7 @@ bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, Time
   packet.send_time = now;
   send_time_ = now;
   packet.send_rate = get_pacing_rate(now);
+  packet.is_capped = packet.send_rate == path_.max_bytes_per_s;
   packet.delivered_size = delivered_size_;
   packet.delivered_time = delivered_time_;
   size_in_flight_ += packet.size;
@@ -205,7 +201,8 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
        .send_rate = packet.send_rate,
        .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
        .connection_rate = connection_rate_,
-       .serves_calls = path_.serves_calls},
+       .serves_calls = path_.serves_calls,
+       .is_capped = packet.is_capped},
       estimate_, now);
 }
 

@@ -71,6 +71,7 @@ class PathSender {
     std::size_t size = 0;           ///< Of the IP packet.
     bool has_regular_size = false;  ///< Only such a packet gives a delay sample.
     bool is_mtu_probe = false;
+    bool is_capped = false;
     bool is_resolved = false;  ///< Acknowledged or lost.
     bool is_lost = false;
     double send_rate = 0;
