@@ -8,10 +8,8 @@
 namespace roamlink::v2 {
 namespace {
 
-// A step is larger than what a queue adds between two samples, or jitter does.
-constexpr Duration kMinStep = 12ms;
-// Reported ages are whole milliseconds.
-constexpr Duration kPlateauTolerance = 2ms;
+// The least RTT exceeds the sum of the least transit times by some jitter.
+constexpr Duration kRttTolerance = 8ms;
 // Longer than a burst of other traffic, and shorter than the entry into a shortage.
 constexpr Duration kMinPlateauDuration = 300ms;
 
@@ -25,30 +23,26 @@ Duration DirectBaseline::add_sample(TimePoint send_time, std::uint32_t timestamp
   clock_offset_ = expand_truncated(timestamp - static_cast<std::uint64_t>(local_ticks),
                                    kTimestampBits, clock_offset_);
   const TimePoint peer_time(Duration(TimestampTicks(local_ticks + clock_offset_)));
-  return baseline_.add_sample(peer_time - age - send_time, {}, now);
+  const Duration transit_time = peer_time - age - send_time;
+  const Duration delay = baseline_.add_sample(transit_time, {}, now);
+  const Duration max_delay = rtt_baseline_.add_sample(now - age - send_time, {}, now);
+  if (delay <= max_delay + kRttTolerance) return delay;
+  // A step of either clock looks like a queue, but does not lengthen a round trip.
+  baseline_.restart_baseline();
+  return baseline_.add_sample(transit_time, max_delay, now);
 }
 
 void DirectMeter::add_sample(TimePoint send_time, TimePoint arrival_time, Duration delay) {
-  detect_route_change(send_time, delay);
+  route_delay_ = std::min(route_delay_, delay);
+  steps_.add_sample(send_time, delay - route_delay_, estimator_.get_limit(arrival_time).jitter);
+  if (send_time - kMinPlateauDuration >= steps_.get_step_time()) {
+    route_delay_ = delay;
+    estimator_ = LinkEstimator(kRules);
+    steps_ = {};
+  }
   estimator_.add_sample({send_time, arrival_time, delay - route_delay_, true});
   const LinkLimit limit = estimator_.get_limit(arrival_time);
   has_shortage_ = limit.level < 0 || (has_shortage_ && limit.queue_delay > limit.threshold);
-}
-
-void DirectMeter::detect_route_change(TimePoint send_time, Duration delay) {
-  const Duration previous_delay = std::exchange(last_delay_, delay);
-  const Duration tolerance =
-      std::max(kPlateauTolerance, 3 * estimator_.get_limit(send_time).jitter);
-  route_delay_ = std::min(route_delay_, delay);
-  if (delay - previous_delay > kMinStep && previous_delay - route_delay_ <= tolerance) {
-    plateau_ = {send_time, delay};
-  } else if (plateau_ && std::chrono::abs(delay - plateau_->delay) > tolerance) {
-    plateau_.reset();
-  } else if (plateau_ && send_time - plateau_->start_time >= kMinPlateauDuration) {
-    route_delay_ = delay;
-    estimator_ = LinkEstimator(kRules);
-    plateau_.reset();
-  }
 }
 
 void DirectMeter::restart_level(TimePoint now) {
