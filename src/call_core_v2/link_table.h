@@ -57,6 +57,7 @@ class LinkTable {
   [[nodiscard]] Duration get_report_timeout(LinkId link, ServerId relay) const {
     return find_link(link)->monitor.get_base_rtt(relay) + get_answer_delay(link);
   }
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
   /// Has each link's bindings checked, because a peer that should be heard is not. Rate-limited.
   void verify_mappings(TimePoint now);

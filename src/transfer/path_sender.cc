@@ -38,7 +38,7 @@ PathSender::PathSender(const FilePath& path, PacketSpace space, Duration extra_q
       pacing_time_(now) {
   estimate_.set_initial_delay(path.rtt / 2, false);
   // A queue from before this path is not its own.
-  if (path.max_bytes_per_s) controller_.record_sharing(now);
+  if (path.max_bytes_per_s || path.is_link_shared) controller_.record_sharing(now);
 }
 
 Duration PathSender::get_packet_interval(const SentPacket& packet) {
@@ -65,6 +65,9 @@ void PathSender::update_path(const FilePath& path, double connection_rate, TimeP
     const SentPacket packet{.size = next_packet_size_, .send_rate = get_pacing_rate(now)};
     pacing_time_ = std::min(pacing_time_, data_time_ + get_packet_interval(packet));
   }
+  // A sender at its cap sees no queue, which is no sign that the other traffic has ended.
+  if (path.is_link_shared || get_pacing_rate(now) == path.max_bytes_per_s)
+    controller_.record_sharing(now);
   handle_move(path.move_time);
   if (path.limits_voice) controller_.yield_to_voice(now);
 }

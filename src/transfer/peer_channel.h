@@ -35,6 +35,8 @@ struct FilePath {
   bool serves_calls = false;
   /// This path's part of the file allowance of its links. Absent if unlimited.
   std::optional<double> max_bytes_per_s;
+  /// Other phones' calls are assumed on the link, so `max_bytes_per_s` needs no sign of them.
+  bool is_link_shared = false;
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.
