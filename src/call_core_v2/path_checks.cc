@@ -57,6 +57,10 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   for (const Path& path : table_.get_paths()) {
     const PathState state = metrics_.get_state(path, now);
     situation.has_usable_path |= state == PathState::kUsable;
+    situation.lacks_working_primary |= &path == situation.primary && state >= PathState::kSuspect;
+    situation.relays_files |= path.is_relayed() && path.traffic &&
+                              path.traffic->media_time > path.traffic->voice_time &&
+                              now - path.traffic->media_time < kPauseDuration;
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
     const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
                           metrics_.is_link_up(path.link);
@@ -123,7 +127,7 @@ Priority PathChecks::select_priority(const Path& path, const Situation& situatio
         metrics_.is_link_up(path.link))
       return Priority::kExploration;
     // The checks of all listeners of a group would fill a thin link.
-    if (demand_.prefers_fan_out && situation.has_usable_path) return Priority::kUpkeep;
+    if (demand_.prefers_fan_out && !situation.lacks_working_primary) return Priority::kUpkeep;
   }
   return situation.had_media || path.is_triggered || has_lease ? Priority::kRecovery
                                                                : Priority::kUpkeep;
@@ -142,6 +146,10 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
   const PathTraffic* traffic = path.traffic.get();
   const TimePoint request_time =
       std::max(path.check_time, traffic != nullptr ? traffic->request_time : kDistantPast);
+  // The probes of the group have shown that already, for all listeners.
+  if (path.state != PathState::kFailed &&
+      metrics_.get_state(path, situation.now) == PathState::kFailed)
+    return kNever;
   if (path.is_in_doubt()) {
     // The link's own proofs find out when it returns.
     if (!demand_.has_media() ||
@@ -229,8 +237,9 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
-    if (demand_.activity == Activity::kTransferring || primary == nullptr ||
-        primary->is_in_doubt() || (!is_timely(*primary) && is_timely(path))) {
+    if (demand_.activity == Activity::kTransferring || situation.relays_files ||
+        primary == nullptr || situation.lacks_working_primary ||
+        (!is_timely(*primary) && is_timely(path))) {
       time = std::min(time, path.check_time + kMinProbeInterval);
     } else if (is_preferable(path, *primary, situation.now)) {
       time = std::min(time, path.check_time + kAdoptionInterval);

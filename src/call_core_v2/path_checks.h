@@ -53,6 +53,9 @@ class PathChecks {
     bool needs_direct_path = false;  ///< No relay answers, or none meets the deadline.
     bool is_crowded = false;
     bool has_usable_path = false;
+    /// The primary is suspect or has failed, by its own state or by that of its link or relay.
+    bool lacks_working_primary = false;
+    bool relays_files = false;
     bool had_media = false;  ///< Recently enough that more is likely.
     const Path* primary = nullptr;
     /// From then on, every path is tried, because none has replaced the primary.

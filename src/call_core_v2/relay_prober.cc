@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRelayMemory = 10s;
 /// A relay is in use for this long after a packet.
 constexpr Duration kUseDuration = 200ms;
+/// A failure concerns all calls of the device, so it ends soon after the probes do.
+constexpr Duration kFailureMemory = 2s;
 constexpr std::uint8_t kMaxTimeoutCount = 2;
 
 // The shares of the probes. A listener's feedback tells of the failure of its relay, unless that is
@@ -54,10 +56,11 @@ void RelayProber::reject_copying_relay(TimePoint now) {
 }
 
 PathState RelayProber::get_state(ServerId relay, TimePoint now) const {
+  if (now - silence_time_ < kFailureMemory) return PathState::kFailed;
   const auto entry = relays_.find(relay);
   if (entry == relays_.end()) return PathState::kUnvalidated;
   const Relay& state = entry->second;
-  if (now - state.probe_time >= kRelayMemory) return PathState::kUnvalidated;
+  if (now - state.probe_time >= kFailureMemory) return PathState::kUnvalidated;
   if (state.timeout_count >= kMaxTimeoutCount) return PathState::kFailed;
   // A queue delays all probes, and copies for the listeners would lengthen it.
   if (state.timeout_count > 0 && answered_send_time_ > state.overdue_send_time)
@@ -125,6 +128,7 @@ void RelayProber::handle_flow_report(const FlowReport& report, TimePoint now) {
     relay.answer_time = answer_time_ = now;
     answered_send_time_ = std::max(answered_send_time_, answer->send_time);
     relay.timeout_count = 0;
+    silence_time_ = kDistantPast;
     relay.awaited_time = relay.flow->get_unanswered_time();
     links_.get_monitor(link_).handle_flow_report(id, report, /*has_voice=*/true, answer->sent_count,
                                                  answer->received_count, now);
@@ -142,22 +146,32 @@ TimePoint RelayProber::get_overdue_time(ServerId id, const Relay& relay) const {
       time, answer_time_ + (may_be_queued ? 2 * kMaxRequestInterval : kPrimaryRequestInterval / 2));
 }
 
+void RelayProber::probe_homes(TimePoint now) {
+  for (const RelayBinding& binding : links_.find_link(link_)->candidates.bindings) {
+    Relay& relay = relays_[binding.server];
+    if (relay.awaited_time == kNever) send_probe(binding.server, relay, now);
+  }
+}
+
 bool RelayProber::advance(TimePoint now) {
   bool is_silent = false;
   for (auto& [id, relay] : relays_) {
     if (context_.input_clock.get_time(now) < get_overdue_time(id, relay)) continue;
     const TimePoint send_time = std::exchange(relay.awaited_time, kNever);
-    if (relay.timeout_count >= kMaxTimeoutCount || ++relay.timeout_count > 1) continue;
+    if (relay.timeout_count > 0) {
+      relay.timeout_count = kMaxTimeoutCount;
+      if (answer_time_ < relay.overdue_send_time + links_.get_monitor(link_).get_base_rtt(id))
+        silence_time_ = now;
+      continue;
+    }
+    relay.timeout_count = 1;
     relay.overdue_send_time = send_time;
     is_silent |= answered_send_time_ < send_time;
     links_.get_monitor(link_).record_timeout(send_time);
     send_probe(id, relay, now);
   }
   // The link or the whole pool may have failed. The homes show that at once.
-  for (auto& [id, relay] : relays_) {
-    if (is_silent && is_home(id) && relay.awaited_time == kNever && relay.timeout_count == 0)
-      send_probe(id, relay, now);
-  }
+  if (is_silent) probe_homes(now);
   std::erase_if(relays_, [&](const auto& entry) {
     const Relay& relay = entry.second;
     if (now - std::max({relay.use_time, relay.probe_time, relay.rejection_time}) < kRelayMemory)

@@ -66,6 +66,7 @@ class RelayProber final : public FlowObserver {
 
   [[nodiscard]] bool is_home(ServerId relay) const;
   [[nodiscard]] TimePoint get_overdue_time(ServerId id, const Relay& relay) const;
+  void probe_homes(TimePoint now);
   void send_probe(ServerId id, Relay& relay, TimePoint now);
 
   const CoreContext& context_;
@@ -74,6 +75,8 @@ class RelayProber final : public FlowObserver {
   std::map<ServerId, Relay> relays_;
   std::optional<ServerId> copying_relay_;
   TimePoint probe_time_ = kDistantPast;  ///< Of the last one that was not requested.
+  /// When a relay last failed while no other one answered, so that all count as failed.
+  TimePoint silence_time_ = kDistantPast;
   TimePoint answered_send_time_ = kDistantPast;
   TimePoint answer_time_ = kDistantPast;  ///< Of any relay.
 };
