@@ -23,6 +23,7 @@ struct FileSample {
   double connection_rate = 0;
   /// This device has talked within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
+  bool is_capped = false;  ///< `send_rate` was a cap, so the packet has not tested the rate.
 };
 
 /// Sets the rate of files on one path. The rate rises until a queue appears, and then falls until
@@ -45,13 +46,15 @@ class FileRateController {
   void handle_move(TimePoint move_time);
   /// Sends only a trickle for a few round trips, because a queue is limiting a call.
   void yield_to_voice(TimePoint now);
+  /// Records that other traffic has met a queue on the link.
+  void record_sharing(TimePoint now) { setting_.sharing_time = now; }
   /// Starts low again, because the path answers after an outage or an idle period.
   void restart();
 
   [[nodiscard]] double get_pacing_rate(TimePoint now) const;
-  /// Returns whether the sender has recently seen other traffic, or a move. Otherwise its queues
-  /// have been its own.
-  [[nodiscard]] bool shares_link(TimePoint now) const;
+  /// Returns the pacing rate, lowered toward `cap` if the link has recently had other traffic or a
+  /// move, or is thin.
+  [[nodiscard]] double get_capped_rate(double cap, TimePoint now) const;
   /// Returns the most bytes in flight. The path allows a few packets even if this is 0.
   [[nodiscard]] double get_window() const;
 
@@ -70,6 +73,7 @@ class FileRateController {
     bool is_rate_stable = false;  ///< The last queue appeared near `queue_rate` again.
     TimePoint decrease_time = kDistantPast;
     TimePoint headroom_end_time = kDistantPast;
+    TimePoint sharing_time = kDistantPast;  ///< Of the last sign of other traffic.
   };
 
   /// A period in which the queue delay stays above the threshold.
@@ -126,7 +130,6 @@ class FileRateController {
   double max_delivery_rate_ = 0;  ///< Since the startup began.
   TimePoint sample_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
-  TimePoint sharing_time_ = kDistantPast;  ///< Of the last sign of other traffic.
   bool serves_calls_ = false;
   TimePoint trickle_end_time_ = kDistantPast;
   /// Since when the RTT has been too long for voice, and the sender starved or competing.
