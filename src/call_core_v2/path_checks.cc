@@ -51,7 +51,9 @@ auto rank_pair(const Path& path, TimePoint now) {
 PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   Situation situation{.now = now,
                       .needs_direct_path = true,
-                      .is_crowded = metrics_.is_crowded(now),
+                      // Without media, a connection has no recent measurement of the links.
+                      .is_crowded = metrics_.is_crowded(now) ||
+                                    (!demand_.has_media() && metrics_.is_contended(now)),
                       .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
                       .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
   for (const Path& path : table_.get_paths()) {
@@ -73,7 +75,7 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
       std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
   if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
                                                primary != nullptr && primary->is_in_doubt() &&
-                                               !situation.is_crowded) {
+                                               !metrics_.is_link_congested(primary->link)) {
     situation.search_time = primary->suspect_time + kRescueDelay;
     situation.needs_direct_path |= now >= situation.search_time;
   }
@@ -123,8 +125,8 @@ Priority PathChecks::select_priority(const Path& path, const Situation& situatio
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     const bool may_be_open = situation.now - path.answer_time < kMinMappingLifetime;
-    if (situation.is_crowded && !may_be_open && !path.is_triggered &&
-        metrics_.is_link_up(path.link))
+    if (situation.is_crowded && situation.now < situation.search_time && !may_be_open &&
+        !path.is_triggered && metrics_.is_link_up(path.link))
       return Priority::kExploration;
     // The checks of all listeners of a group would fill a thin link.
     if (demand_.prefers_fan_out && !situation.lacks_working_primary) return Priority::kUpkeep;
@@ -200,7 +202,9 @@ bool PathChecks::has_unmeasured_files(const Path& relayed, TimePoint request_tim
 }
 
 TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
-  if (path.is_triggered) return situation.now;
+  if (path.is_triggered &&
+      (!situation.is_crowded || path.kind == PathKind::kLocal || is_needed(path, situation)))
+    return situation.now;
   if (demand_.activity == Activity::kIdle) return kNever;
   if (path.challenge_count == 0 && path.has_lease(situation.now))
     return get_renewal_time(path, situation);
