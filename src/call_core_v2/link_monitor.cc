@@ -30,6 +30,9 @@ constexpr Duration kPollDuration = 10s;
 constexpr Duration kMappingInterval = 300ms;
 constexpr Duration kContendedMappingInterval = 2s;
 
+// Lets a shortage that neighbors have caused end after they fall silent.
+constexpr Duration kForwardingMemory = 2s;
+
 // The costs of a link, besides its delay.
 constexpr Duration kCellularCost = 5ms;
 constexpr Duration kMeteredCost = 30ms;
@@ -294,6 +297,8 @@ LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
                         .takes_copies = takes_copies_,
                         .move_time = move_time_};
   snapshot.cost = compute_cost(snapshot, now);
+  if (now - forwarding_time_ < kForwardingMemory)
+    snapshot.uplink.level = std::max(snapshot.uplink.level, 0.F);
   return snapshot;
 }
 

@@ -64,6 +64,9 @@ class LinkMonitor {
   /// low, because other devices may be moving too.
   void handle_move(bool has_calls, TimePoint now);
   void record_file_bytes(std::size_t size, TimePoint now);
+  /// The device has forwarded a neighbor's media on the link. That yields before the device's own
+  /// calls, so the uplink has no shortage meanwhile.
+  void record_forwarded_media(TimePoint now) { forwarding_time_ = now; }
   /// Sets the results of the ranking.
   void set_role(LinkRole role, bool takes_copies);
   /// Voice that was sent at `send_time` has started on another link, so it should arrive here too.
@@ -132,6 +135,7 @@ class LinkMonitor {
   LinkFeedback feedback_;
   TimePoint evidence_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
+  TimePoint forwarding_time_ = kDistantPast;
   TimePoint proof_time_ = kDistantPast;  ///< The send time of the last answered proof.
   TimePoint mapping_check_time_ = kDistantPast;
   /// From a timeout until a relay reaches the link at its bound address: when one is asked next,
