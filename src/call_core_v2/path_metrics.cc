@@ -218,6 +218,13 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
          get_pool_delay(table_.find_remote_link(path));
 }
 
+bool PathMetrics::is_listener_overdue(const Path& path, const FlowReport& report) const {
+  // Covers jitter, and a listener that waits for its preferred link before it reports.
+  constexpr Duration kMargin = 30ms;
+  return !report.listener && path.traffic->voice_time == path.traffic->media_time &&
+         report.unanswered.unanswered_age > 2 * get_listener_delay(path.get_relay()) + kMargin;
+}
+
 void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
   // By then the first frames have chosen their path.
   constexpr Duration kPreferenceDuration = 200ms;

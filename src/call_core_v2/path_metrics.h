@@ -34,6 +34,9 @@ class PathMetrics {
   [[nodiscard]] Duration get_base_delay(const Path& path) const;
   /// Returns after how long a flow report, or feedback on a direct path, is overdue.
   [[nodiscard]] Duration get_request_timeout(const Path& path, TimePoint now) const;
+  /// Returns whether `report` shows that the listener has not answered the start of the media, as
+  /// when its binding at the relay of `path` is stale after a NAT rebind.
+  [[nodiscard]] bool is_listener_overdue(const Path& path, const FlowReport& report) const;
   /// Returns after how long the response to a challenge is overdue.
   [[nodiscard]] Duration get_challenge_timeout(const Path& path) const;
   /// Returns the relayed path of `link` that is most likely to work, or null.

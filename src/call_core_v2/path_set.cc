@@ -162,7 +162,7 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   }
   if (report.listener) metrics_.set_peer_status(*report.listener, now);
   ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
-  if (report.is_undeliverable) {
+  if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
     mark_suspect(*path, now);
     path->answer_time = now;
   } else {

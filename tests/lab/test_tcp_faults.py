@@ -138,6 +138,23 @@ def test_idle_phone_reconnects_to_restarted_servers_before_its_next_burst(lab, f
     assert_call_continues(add_remote_peer(fleet).start_call(alice))
 
 
+def test_roam_between_access_points_keeps_the_connections(lab, fleet):
+    bob = add_remote_peer(fleet)
+    alice = start_blocked_phone(fleet, lab.add_wifi())
+    call = alice.start_call(bob)
+    call.wait_for_audio()
+    wait_until(lambda: len(list_connections(alice)) == 3, "three connections")
+    connections = sorted(list_connections(alice))
+
+    port = alice.wifi.port.device
+    for _ in range(3):
+        script = f"ip link set {port} down; sleep 0.05; ip link set {port} up"
+        alice.sandbox.run_script(script)
+        time.sleep(1.5)
+        assert_call_continues(call)
+    assert sorted(list_connections(alice)) == connections
+
+
 def test_call_to_an_idle_phone_connects_when_its_link_returns(lab, fleet):
     alice = start_blocked_phone(fleet, lab.add_wifi())
     bob = add_remote_peer(fleet)
