@@ -123,7 +123,8 @@ DatagramSink& LocalLinks::get_sink() { return implementation_->sinks.routed; }
 void LocalLinks::send_gateway_datagram(const Route& route, TrafficClass traffic_class,
                                        ByteView datagram) {
   v2::MonitoredLink* link = implementation_->find_link(route.link);
-  if (link != nullptr && (traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kFile))
+  if (link != nullptr &&
+      (traffic_class == TrafficClass::kVoice || traffic_class == TrafficClass::kFile))
     link->monitor.record_forwarded_media(implementation_->get_advance_time());
   implementation_->sinks.physical.send_datagram(route, traffic_class, datagram);
 }
