@@ -252,16 +252,17 @@ void Downlink::describe_links(const Packet& packet, const Context& context,
     return (packet.is_realtime() || binding->link == packet.delivery.link) &&
            is_deliverable(*binding, packet, now);
   });
-  // This relay knows nothing new of a link that has no binding here.
+  // The speaker knows its handover. Repeated here, it would keep this relay's media unanswered.
+  Packet own_packet = packet;
+  own_packet.delivery.handover = {};
   Handover& unanswered = report.unanswered;
-  unanswered.suspended_links = packet.delivery.handover.suspended_links;
   for (const Binding* binding : context.bindings) {
-    const LinkMask bit = get_link_bit(binding->link);
-    unanswered.suspended_links |= bit;
-    if (now >= get_suspension_time(*binding, packet, now)) continue;
-    unanswered.suspended_links ^= bit;
-    unanswered.unanswered_age = std::max(
-        unanswered.unanswered_age, now - std::min(get_unanswered_time(*binding, packet), now));
+    if (now >= get_suspension_time(*binding, own_packet, now)) {
+      unanswered.suspended_links |= get_link_bit(binding->link);
+    } else {
+      unanswered.unanswered_age = std::max(
+          unanswered.unanswered_age, now - std::min(get_unanswered_time(*binding, own_packet), now));
+    }
   }
 }
 
