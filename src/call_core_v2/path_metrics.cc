@@ -152,9 +152,9 @@ Duration PathMetrics::get_listener_delay(ServerId relay) const {
   const LinkCandidates* link = find_listener_link(relay);
   if (link == nullptr) return kDefaultPoolDelay;
   const auto* binding = std::ranges::find(link->bindings, relay, &RelayBinding::server);
-  // The listener's report names the link that it uses, which need not be its fastest.
-  const bool is_reported = peer_status_.base_delay != Duration{};
-  return (is_reported ? peer_status_.base_delay : get_pool_delay(link)) +
+  // The listener's report names the link that it uses, which need not be its fastest. A lower
+  // delay is that of a link that has failed since.
+  return std::max(peer_status_.base_delay, get_pool_delay(link)) +
          (binding == link->bindings.end() ? Duration{} : Duration(binding->extra_delay));
 }
 

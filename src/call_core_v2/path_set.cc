@@ -513,7 +513,9 @@ void PathSet::advance(TimePoint now) {
     has_traffic |= path.traffic != nullptr;
   }
   if (!has_traffic) packets_.clear_packets();
-  ledger_.remove_expired_records(now);
+  // A peer that no longer receives can still renew a relay's proof with its last cookie, so only
+  // media that some answer has followed expires.
+  ledger_.remove_expired_records(std::min(now, answer_time_ + kLeaseDuration));
   if (challenges_.empty()) challenges_.shrink_to_fit();
   checks_.plan_checks(now);
   timeout_ = std::min(timeout_, checks_.get_next_timeout());
