@@ -154,7 +154,9 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
     return kNever;
   if (path.is_in_doubt()) {
     // The final report may have been lost.
-    if (!demand_.has_media() && traffic != nullptr && request_time < traffic->media_time + 2 * kFinalReportDelay && !situation.is_crowded && metrics_.is_link_up(path.link))
+    if (!demand_.has_media() && traffic != nullptr &&
+        request_time < traffic->media_time + 2 * kFinalReportDelay && !situation.is_crowded &&
+        metrics_.is_link_up(path.link))
       return request_time + kFinalReportDelay / 2;
     // The link's own proofs find out when it returns.
     if (!demand_.has_media() ||

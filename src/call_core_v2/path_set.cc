@@ -218,6 +218,9 @@ void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t t
   challenges_.erase(pending);
   if (now - challenge.send_time > kChallengeLifetime) return;
   answer_time_ = now;
+  // A peer that answers has left its idle state, and proves its addresses to its relays. This
+  // undoes `suspend_link`.
+  ledger_.record_answer(SocketAddress{}, challenge.send_time);
   Path* path = table_.find_path(challenge.path);
   if (path == nullptr) return;
   path->challenge_count = 0;

@@ -260,8 +260,9 @@ void Downlink::describe_links(const Packet& packet, const Context& context,
     if (now >= get_suspension_time(*binding, own_packet, now)) {
       unanswered.suspended_links |= get_link_bit(binding->link);
     } else {
-      unanswered.unanswered_age = std::max(
-          unanswered.unanswered_age, now - std::min(get_unanswered_time(*binding, own_packet), now));
+      unanswered.unanswered_age =
+          std::max(unanswered.unanswered_age,
+                   now - std::min(get_unanswered_time(*binding, own_packet), now));
     }
   }
 }

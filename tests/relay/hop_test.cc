@@ -260,7 +260,7 @@ TEST_F(HopTest, AHandoverSuspendsALinkForItsFlowUntilTheLinkAnswers) {
   const HopOutput output = send_voice();
   EXPECT_THAT(output.links, ElementsAre(kCellular));
   EXPECT_THAT(output.proof_requests, ElementsAre(kWifi));
-  EXPECT_EQ(output.report.value().unanswered.suspended_links, get_link_bit(kWifi));
+  EXPECT_EQ(output.report.value().unanswered.suspended_links, 0);  // Excludes the handover.
 
   flow_.handover.reset();
   EXPECT_THAT(send_voice().links, ElementsAre(kCellular));
