@@ -78,6 +78,7 @@ void ServerPartition::apply_world() {
 
 void ServerPartition::start_process() {
   registry_idle_time_ = now_;
+  if (now_ > RunTime::zero()) rebinding_end_time_ = now_ + kMediaLeaseDuration;
   relay_.emplace(*identity_, random_);
   registry_.emplace(identity_, disk_, client_sink_, replication_sink_, random_,
                     RegistryOptions{.is_shedding_enabled = pool_.is_shedding_enabled,
@@ -153,8 +154,10 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
     send_datagram(ServerPort::kRelay, output.destination, output.origin, output.payload, now_);
   }
   for (const RelayedPacket& packet : dropped) {
-    record_drop({datagram.source, datagram.destination, packet.origin}, DropCause::kNotForwarded,
-                now_);
+    const bool is_fault = packet.origin.hop_role != HopRole::kNone &&
+                          (queue_delay > Duration::zero() || now_ < rebinding_end_time_);
+    record_drop({datagram.source, datagram.destination, packet.origin},
+                is_fault ? DropCause::kServerDown : DropCause::kNotForwarded, now_);
   }
 }
 

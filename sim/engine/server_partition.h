@@ -61,7 +61,8 @@ class ServerPartition final : public Partition {
   SeededRandom random_;
   RunTime now_{};
   RunTime timer_time_ = kEndOfTime;
-  RunTime release_time_{};  ///< Of the last datagram under `pool.delay_trace`.
+  RunTime release_time_{};        ///< Of the last datagram under `pool.delay_trace`.
+  RunTime rebinding_end_time_{};  ///< Until then, a restarted relay may lack bindings.
   bool is_paused_ = false;
 
   MemoryRegistryStorage disk_;

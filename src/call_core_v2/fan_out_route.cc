@@ -12,6 +12,7 @@ constexpr Duration kRequestInterval = 55ms;
 constexpr Duration kFeedbackMargin = 60ms;
 // Of packets with three frames.
 constexpr Duration kMaxPacketInterval = 65ms;
+constexpr Duration kMaxHarmlessQueueDelay = 15ms;
 constexpr Duration kAvoidanceDuration = 10s;
 // The copying relay may be cut off from all others. By then most listeners have shown that.
 constexpr Duration kRelayAvoidanceDuration = 1s;
@@ -30,6 +31,8 @@ bool FanOutRoute::avoids_hop(ServerId copying_relay, ServerId listener_relay, Ti
 
 void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now) {
   send_time_ = now;
+  has_queue_ = path.queue_delay > kMaxHarmlessQueueDelay;
+  is_congested_ = path.is_congested;
   const Hop hop{first_relay, std::get<ServerId>(path.far_end)};
   if (path_ == path.id && hop_ == hop) return;
   path_ = path.id;
@@ -55,13 +58,16 @@ void FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now)
   } else if (!feedback.arrivals.empty()) {
     confirmation_time_ = now;
     feedback_deadline_ = kNever;
-    if (now >= settling_time_ && feedback.packing_slack == Duration{}) avoid_hop(now);
+    if (now >= settling_time_ && feedback.packing_slack == Duration{} && !is_congested_)
+      avoid_hop(now);
   }
 }
 
 std::optional<PathId> FanOutRoute::poll_failure(TimePoint now) {
   if (now < feedback_deadline_) return std::nullopt;
   feedback_deadline_ = kNever;
+  // A queue explains a loss, and more requests, copies and probes would lengthen it.
+  if (has_queue_) return std::nullopt;
   avoid_hop(now);
   return path_;
 }

@@ -44,6 +44,8 @@ class FanOutRoute {
   TimePoint confirmation_time_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;
   TimePoint feedback_deadline_ = kNever;
+  bool has_queue_ = false;  ///< Both as of the last packet.
+  bool is_congested_ = false;
 };
 
 }  // namespace roamlink::v2

@@ -429,7 +429,7 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
   // A request per relay would lengthen a queue.
   const ServerId first_relay =
-      (is_avoided || lacks_slack) && !path.is_congested ? relay : *copying_relay;
+      is_avoided || (lacks_slack && !path.is_congested) ? relay : *copying_relay;
   if (is_primary) fan_out_->record_packet(path, first_relay, now);
   group.add_packet(
       media.packet,
@@ -448,8 +448,7 @@ void PacketBuilder::check_fan_out(TimePoint now) {
   const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
   if (!path) return;
   links_.get_group_sender().request_probe(path->link, std::get<ServerId>(path->far_end));
-  // A queue explains a loss, and the copies and probes of a suspect path would lengthen it.
-  if (!path->is_congested) paths_.record_timeout(path->id, now);
+  paths_.record_timeout(path->id, now);
 }
 
 bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,

@@ -62,9 +62,6 @@ PathState RelayProber::get_state(ServerId relay, TimePoint now) const {
   const Relay& state = entry->second;
   if (now - state.probe_time >= kFailureMemory) return PathState::kUnvalidated;
   if (state.timeout_count >= kMaxTimeoutCount) return PathState::kFailed;
-  // A queue delays all probes, and copies for the listeners would lengthen it.
-  if (state.timeout_count > 0 && answered_send_time_ > state.overdue_send_time)
-    return PathState::kSuspect;
   return now - state.answer_time < RelayFlow::kLifetime ? PathState::kUsable
                                                         : PathState::kUnvalidated;
 }

@@ -15,12 +15,8 @@ class LinkTable;
 /// Measures one link, and the relays that it reaches, on behalf of all listeners of group calls.
 /// Fan-out requests have no reports, and probes per listener would grow with the group.
 ///
-/// | A relay is    | When                                         |
-/// |---------------|----------------------------------------------|
-/// | `kUsable`     | It has answered within `RelayFlow::kLifetime` |
-/// | `kSuspect`    | One probe is overdue, and a later one was answered                         |
-/// | `kFailed`     | Two are overdue                  |
-/// | `kUnvalidated`| Otherwise                                    |
+/// A relay is `kUsable` after an answer, and `kFailed` after two overdue probes. One is usually a
+/// random loss, and a listener that changes its relay loses frames to the handover.
 class RelayProber final : public FlowObserver {
  public:
   /// The references must outlive this object, and so must the link.

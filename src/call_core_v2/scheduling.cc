@@ -386,14 +386,15 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // Between frames, the feedback of one listener of a group must not give it a packet of its own.
   const bool keeps_count = needs.prefers_fan_out && !newest.is_new;
   const std::uint8_t frame_count =
-      keeps_count ? history.announced_frame_count : std::min(history.announced_frame_count, encoding.frames_per_packet);
+      keeps_count ? history.announced_frame_count
+                  : std::min(history.announced_frame_count, encoding.frames_per_packet);
   // A frame that was submitted with an age has less time to wait.
   const TimePoint due_time =
       std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
                oldest.submit_time + needs.deadline - primary.base_delay - kPackingReserve);
   // All listeners of a group end their packets with the same frames, so that they can share them.
-  const bool ends_group_packet =
-      needs.prefers_fan_out && newest.is_new && (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;
+  const bool ends_group_packet = needs.prefers_fan_out && newest.is_new &&
+                                 (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;
   const bool is_complete = waiting.size() >= frame_count || ends_group_packet;
   if (!is_complete && !newest.ends_talkspurt && now < due_time)
     return {.action = FramePlan::Action::kWait, .send_time = due_time};
