@@ -163,7 +163,8 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   if (report.listener) metrics_.set_peer_status(*report.listener, now);
   ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
   if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
-    mark_suspect(*path, now);
+    // In a pause, no later report would show that the relay has got its proof.
+    if (demand_.has_media()) mark_suspect(*path, now);
     path->answer_time = now;
   } else {
     mark_usable(*path, now);
@@ -436,7 +437,10 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
 std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t number, TimePoint now) {
   if (!prepare_flow(id, {}, now)) return std::nullopt;
   Path& path = *table_.find_path(id);
-  // The relay keeps a handover only for its flow, to which a shared packet does not belong.
+  // The relay keeps a handover only for its flow, to which a shared packet does not belong. It
+  // would hold a shared packet for a proof, so the flow carries the frames until the peer answers.
+  if (ledger_.make_handover(path.get_relay(), now - kUnansweredMediaLimit, now))
+    return std::nullopt;
   const bool has_handover = ledger_.make_handover(path.get_relay(), kDistantPast, now).has_value();
   path.traffic->send_time = now;
   packets_.record_packet(number, id, now);
