@@ -1,6 +1,7 @@
 #include "call_core_v2/unanswered_media.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace roamlink::v2 {
 namespace {
@@ -25,11 +26,14 @@ void UnansweredMedia::record_answer(TimePoint send_time) {
   first_time_ = send_time >= last_time_ ? kNever : std::max(first_time_, send_time);
 }
 
-void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now) {
-  auto record = std::ranges::find_if(
+MediaLedger::Record& MediaLedger::ensure_record(LinkId link, const FarEnd& far_end) {
+  const auto record = std::ranges::find_if(
       records_, [&](const Record& each) { return each.link == link && each.far_end == far_end; });
-  if (record == records_.end()) record = records_.insert(record, {link, far_end});
-  record->media.record_media(now);
+  return record != records_.end() ? *record : records_.emplace_back(Record{link, far_end});
+}
+
+void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now) {
+  ensure_record(link, far_end).media.record_media(now);
 }
 
 void MediaLedger::suspend_link(LinkId link, TimePoint now) {
@@ -47,9 +51,20 @@ void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_tim
 void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time) {
   // The echoed packet itself may be the oldest unanswered one, with an age of 0.
   const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
+  // A relay can have a binding for a link that the peer's candidate set lacks.
+  const auto known = std::ranges::find_if(records_, [&](const Record& record) {
+    return record.far_end == FarEnd(relay) && !record.media.is_empty();
+  });
+  if (known == records_.end()) return;
+  const UnansweredMedia media = known->media;
+  for (LinkMask links = unanswered.suspended_links; links != 0; links &= links - 1) {
+    Record& record = ensure_record(static_cast<LinkId>(std::countr_zero(links)), relay);
+    if (record.media.is_empty()) record.media = media;
+  }
   for (Record& record : records_) {
-    const bool is_suspended = (unanswered.suspended_links & get_link_bit(record.link)) != 0;
-    if (record.far_end == FarEnd(relay) && !is_suspended) record.media.record_answer(answer_time);
+    if (record.far_end != FarEnd(relay)) continue;
+    record.is_suspended = (unanswered.suspended_links & get_link_bit(record.link)) != 0;
+    if (!record.is_suspended) record.media.record_answer(answer_time);
   }
 }
 
@@ -66,16 +81,16 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
   Handover handover;
   bool is_needed = false;
   // A handover replaces the flow's previous one, so it repeats the older media too.
-  for (const auto& [link, far_end, media] : records_) {
+  for (const auto& [link, far_end, media, is_suspended] : records_) {
     if (media.is_empty() || far_end == FarEnd(relay)) continue;
     if (excluded_address != nullptr && far_end == FarEnd(*excluded_address)) continue;
     is_needed |= media.get_last_time() > handover_time;
     const Duration age = arrival_time - media.get_first_time();
-    if (age >= kUnansweredMediaLimit) {
-      handover.suspended_links |= get_link_bit(link);
-    } else {
+    const bool is_expired = age >= kUnansweredMediaLimit;
+    if (is_expired) handover.suspended_links |= get_link_bit(link);
+    // The age applies to all links, so it covers those that only the other relay knows.
+    if (!is_expired || (!is_suspended && std::holds_alternative<ServerId>(far_end)))
       handover.unanswered_age = std::max(handover.unanswered_age, age);
-    }
   }
   return is_needed ? std::optional(handover) : std::nullopt;
 }

@@ -70,7 +70,11 @@ class MediaLedger {
     LinkId link{};
     FarEnd far_end;
     UnansweredMedia media;
+    /// The relay's last report said so, and thereby named every link that is suspended.
+    bool is_suspended = false;
   };
+
+  Record& ensure_record(LinkId link, const FarEnd& far_end);
 
   std::vector<Record> records_;
 };

@@ -60,6 +60,16 @@ TEST(MediaLedgerTest, DirectAnswerDoesNotVouchForARelay) {
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
+TEST(MediaLedgerTest, HandsOverALinkThatOnlyTheRelayKnows) {
+  MediaLedger ledger;
+  ledger.record_media(kLink, kRelay, kStart);
+  EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 1s).value().unanswered_age,
+            1s);
+  ledger.record_report(kRelay, {.suspended_links = 0b100}, kStart + 400ms);
+  EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 1s),
+            Handover{.suspended_links = 0b100});
+}
+
 TEST(MediaLedgerTest, ExcludedAddressHidesNoOtherMedia) {
   MediaLedger ledger;
   ledger.record_media(kLink, kHost, kStart);
