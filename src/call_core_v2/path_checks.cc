@@ -51,12 +51,18 @@ auto rank_pair(const Path& path, TimePoint now) {
 PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   Situation situation{.now = now,
                       .needs_direct_path = true,
-                      .is_crowded = metrics_.is_crowded(now),
+                      // Without media, a connection has no recent measurement of the links.
+                      .is_crowded = metrics_.is_crowded(now) ||
+                                    (!demand_.has_media() && metrics_.is_contended(now)),
                       .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
                       .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
   for (const Path& path : table_.get_paths()) {
     const PathState state = metrics_.get_state(path, now);
     situation.has_usable_path |= state == PathState::kUsable;
+    situation.lacks_working_primary |= &path == situation.primary && state >= PathState::kSuspect;
+    situation.relays_files |= path.is_relayed() && path.traffic &&
+                              path.traffic->media_time > path.traffic->voice_time &&
+                              now - path.traffic->media_time < kPauseDuration;
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
     const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
                           metrics_.is_link_up(path.link);
@@ -69,7 +75,7 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
       std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
   if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
                                                primary != nullptr && primary->is_in_doubt() &&
-                                               !situation.is_crowded) {
+                                               !metrics_.is_link_congested(primary->link)) {
     situation.search_time = primary->suspect_time + kRescueDelay;
     situation.needs_direct_path |= now >= situation.search_time;
   }
@@ -119,11 +125,11 @@ Priority PathChecks::select_priority(const Path& path, const Situation& situatio
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     const bool may_be_open = situation.now - path.answer_time < kMinMappingLifetime;
-    if (situation.is_crowded && !may_be_open && !path.is_triggered &&
-        metrics_.is_link_up(path.link))
+    if (situation.is_crowded && situation.now < situation.search_time && !may_be_open &&
+        !path.is_triggered && metrics_.is_link_up(path.link))
       return Priority::kExploration;
     // The checks of all listeners of a group would fill a thin link.
-    if (demand_.prefers_fan_out && situation.has_usable_path) return Priority::kUpkeep;
+    if (demand_.prefers_fan_out && !situation.lacks_working_primary) return Priority::kUpkeep;
   }
   return situation.had_media || path.is_triggered || has_lease ? Priority::kRecovery
                                                                : Priority::kUpkeep;
@@ -142,6 +148,10 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
   const PathTraffic* traffic = path.traffic.get();
   const TimePoint request_time =
       std::max(path.check_time, traffic != nullptr ? traffic->request_time : kDistantPast);
+  // The probes of the group have shown that already, for all listeners.
+  if (path.state != PathState::kFailed &&
+      metrics_.get_state(path, situation.now) == PathState::kFailed)
+    return kNever;
   if (path.is_in_doubt()) {
     // The link's own proofs find out when it returns.
     if (!demand_.has_media() ||
@@ -192,7 +202,9 @@ bool PathChecks::has_unmeasured_files(const Path& relayed, TimePoint request_tim
 }
 
 TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
-  if (path.is_triggered) return situation.now;
+  if (path.is_triggered &&
+      (!situation.is_crowded || path.kind == PathKind::kLocal || is_needed(path, situation)))
+    return situation.now;
   if (demand_.activity == Activity::kIdle) return kNever;
   if (path.challenge_count == 0 && path.has_lease(situation.now))
     return get_renewal_time(path, situation);
@@ -229,8 +241,9 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
-    if (demand_.activity == Activity::kTransferring || primary == nullptr ||
-        primary->is_in_doubt() || (!is_timely(*primary) && is_timely(path))) {
+    if (demand_.activity == Activity::kTransferring || situation.relays_files ||
+        primary == nullptr || situation.lacks_working_primary ||
+        (!is_timely(*primary) && is_timely(path))) {
       time = std::min(time, path.check_time + kMinProbeInterval);
     } else if (is_preferable(path, *primary, situation.now)) {
       time = std::min(time, path.check_time + kAdoptionInterval);
