@@ -30,7 +30,8 @@ constexpr Duration kRescueDelay = 50ms;
 // Of `InjectedDefects::checks_all_pairs`.
 constexpr Duration kAllPairsInterval = 2500ms;
 // A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
-constexpr Duration kMinMappingLifetime = 20s;
+constexpr Duration kMinMappingLifetime = 28s;
+constexpr Duration kMappingRefreshInterval = 22s;
 // A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
 constexpr std::uint8_t kRoundSize = kMaxUnansweredCount;
 constexpr std::array<Duration, 6> kRetryDelays{700ms, 2s,  5s,
@@ -101,7 +102,7 @@ void PathChecks::plan_checks(TimePoint now) {
     }
   }
   if (situation.search_time > now) timeout_ = std::min(timeout_, situation.search_time);
-  if (demand_.activity != Activity::kIdle) plan_exploration(now);
+  if (demand_.activity != Activity::kIdle) plan_exploration(situation);
   if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
 }
 
@@ -207,8 +208,7 @@ bool PathChecks::has_unmeasured_files(const Path& relayed, TimePoint request_tim
 }
 
 TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
-  if (path.is_triggered &&
-      (!situation.is_crowded || path.kind == PathKind::kLocal || is_needed(path, situation)))
+  if (path.is_triggered && (!metrics_.is_crowded(situation.now) || path.kind == PathKind::kLocal || is_needed(path, situation)))
     return situation.now;
   if (demand_.activity == Activity::kIdle) return kNever;
   if (path.challenge_count == 0 && path.has_lease(situation.now))
@@ -347,22 +347,39 @@ void PathChecks::add_challenge(const Path& path, Priority priority, TimePoint no
     due_checks_.push_back({.path = relayed->id, .priority = priority, .requests_challenge = true});
 }
 
-void PathChecks::plan_exploration(TimePoint now) {
-  if (now < exploration_time_) {
-    timeout_ = std::min(timeout_, exploration_time_);
+void PathChecks::add_spare_check(const Path& path, TimePoint time, Priority priority, TimePoint now) {
+  if (time > now) {
+    timeout_ = std::min(timeout_, time);
     return;
   }
+  if (std::ranges::count(due_checks_, path.id, &DueCheck::path) == 0) add_challenge(path, priority, now);
+}
+
+void PathChecks::plan_exploration(const Situation& situation) {
+  const TimePoint now = situation.now;
+  const Path* open = nullptr;     // Has answered last.
+  const Path* untried = nullptr;  // The best with challenges left in its first round.
   const Path* oldest = nullptr;
   for (const Path& path : table_.get_paths()) {
-    if (path.is_relayed() || path.has_lease(now) || !metrics_.is_link_up(path.link)) continue;
+    if (path.is_relayed() || !metrics_.is_link_up(path.link)) continue;
     if (oldest == nullptr || path.check_time < oldest->check_time) oldest = &path;
+    if (path.challenge_count >= kRoundSize) continue;
+    if (now - path.answer_time < kMinMappingLifetime) {
+      if (open == nullptr || path.answer_time > open->answer_time) open = &path;
+    } else if (path.priority != PairPriority::kLow &&
+               (untried == nullptr || rank_pair(path, now) < rank_pair(*untried, now))) {
+      untried = &path;
+    }
   }
-  if (oldest == nullptr) {
-    exploration_time_ = now + kExplorationInterval;
-    timeout_ = std::min(timeout_, exploration_time_);
-  } else if (std::ranges::count(due_checks_, oldest->id, &DueCheck::path) == 0) {
-    add_challenge(*oldest, Priority::kExploration, now);
+  // One pair stays open through its NATs, since without the pool none could be opened.
+  if (open != nullptr) {
+    add_spare_check(*open, open->challenge_count == 0 ? open->answer_time + kMappingRefreshInterval : get_retry_time(*open, situation), Priority::kUpkeep, now);
+  } else if (untried != nullptr && !situation.is_crowded) {
+    add_spare_check(*untried, get_retry_time(*untried, situation), Priority::kExploration, now);
   }
+  if (oldest == nullptr || oldest->check_time + kExplorationInterval > now)
+    exploration_time_ = std::max(exploration_time_, (oldest == nullptr ? now : oldest->check_time) + kExplorationInterval);
+  if (oldest != nullptr) add_spare_check(*oldest, exploration_time_, Priority::kExploration, now);
 }
 
 }  // namespace roamlink::v2

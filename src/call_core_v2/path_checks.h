@@ -88,7 +88,10 @@ class PathChecks {
   /// Returns whether a better pair makes the check of `path` needless for now.
   [[nodiscard]] bool has_better_pair(const Path& path, const Situation& situation) const;
   void add_challenge(const Path& path, Priority priority, TimePoint now);
-  void plan_exploration(TimePoint now);
+  /// Adds a challenge of `path` if `time` has come and none is due.
+  void add_spare_check(const Path& path, TimePoint time, Priority priority, TimePoint now);
+  /// Plans the checks that no media needs now.
+  void plan_exploration(const Situation& situation);
   void plan_all_checks(TimePoint now);
 
   const PathTable& table_;

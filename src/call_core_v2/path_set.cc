@@ -346,12 +346,12 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const RelayFlow& flow = *path->traffic->flow;
   // A direct primary always has media in flight. Its standby learns of that when it is needed.
   const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
-  const bool is_deferred = path->state == PathState::kUsable && primary != nullptr &&
+  const bool is_deferred = primary != nullptr &&
                            demand_.activity == Activity::kTalking && !primary->is_relayed() &&
                            primary->state == PathState::kUsable &&
                            metrics_.may_send_media(*primary, now);
   const std::optional<Handover> handover = ledger_.make_handover(
-      path->get_relay(), flow.get_handover_time(), now + metrics_.get_uplink_delay(*path),
+      path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(), now + metrics_.get_uplink_delay(*path),
       is_deferred ? &primary->get_address() : nullptr);
   path->traffic->next_packet = {.options = options, .is_complete = !is_deferred};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};

@@ -51,6 +51,7 @@ std::optional<RelayFlow::Answer> RelayFlow::handle_report(const FlowReport& repo
   answered_number_ = echoed->number;
   reported_count_ = report.packet_count;
   report_time_ = now;
+  echo_time_ = echoed->send_time;
   if (echoed->packet.is_complete) handover_time_ = echoed->send_time;
   if (report.flow) {
     id_ = report.flow;

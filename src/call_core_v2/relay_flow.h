@@ -50,6 +50,8 @@ class RelayFlow {
   [[nodiscard]] std::optional<FlowId> find_id(const FlowOptions& options, TimePoint now) const;
   /// Returns the time up to which the relay knows the media of other paths.
   [[nodiscard]] TimePoint get_handover_time() const { return handover_time_; }
+  /// Returns the send time of the newest answered packet.
+  [[nodiscard]] TimePoint get_echo_time() const { return echo_time_; }
   /// Returns when the oldest request was sent that no report has followed, or `kNever`.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
 
@@ -67,6 +69,7 @@ class RelayFlow {
   std::uint32_t packet_count_ = 0;
   std::uint32_t answered_number_ = 0;
   TimePoint report_time_ = kDistantPast;
+  TimePoint echo_time_ = kDistantPast;
   TimePoint handover_time_ = kDistantPast;
   TimePoint unanswered_time_ = kNever;
   std::vector<LoggedPacket> packets_;  ///< Since the last echo, oldest first.
