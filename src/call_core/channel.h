@@ -98,8 +98,8 @@ class Channel {
 
   // Changes of the device, and what it learns about the peer.
 
-  /// Returns whether the `advance` after a change of the device's links may wait for about a
-  /// second, because nothing is being sent or received.
+  /// Returns whether `advance` may wait for about a second after a change of the device's links,
+  /// and while the device has a backlog of input, because no media is being sent or received.
   [[nodiscard]] bool can_defer_advance() const;
   /// `change` is the result of `LocalLinks::advance`, and not `kNone`.
   void handle_candidate_change(CandidateChange change, TimePoint now);

@@ -8,6 +8,14 @@
 #include "base/work_counter.h"
 
 namespace roamlink {
+namespace {
+
+bool can_defer_advance(const Connection& connection) {
+  const Channel* channel = connection.get_channel();
+  return channel != nullptr && channel->can_defer_advance();
+}
+
+}  // namespace
 
 std::vector<Connection*> ConnectionTable::list_connections() const {
   std::vector<Connection*> connections;
@@ -70,17 +78,19 @@ void ConnectionTable::schedule_advances(TimePoint now) {
   constexpr Duration kSpacing = 100us;
   TimePoint time = now;
   for (const Connection* connection : list_connections()) {
-    const Channel* channel = connection->get_channel();
     const std::uint32_t index = connection->get_table_index();
-    if (channel == nullptr || entries_[index].is_requested || !channel->can_defer_advance()) {
+    if (entries_[index].is_requested || !can_defer_advance(*connection)) {
       request_advance(index);
     } else {
-      timers_.shorten_timeout(index, std::exchange(time, time + kSpacing));
+      silent_timers_.shorten_timeout(index, std::exchange(time, time + kSpacing));
     }
   }
 }
 
-void ConnectionTable::advance(TimePoint now) {
+void ConnectionTable::advance(TimePoint input_time, TimePoint now) {
+  while (const std::optional<std::uint32_t> index = silent_timers_.pop_due_timer(input_time)) {
+    request_advance(*index);
+  }
   while (const std::optional<std::uint32_t> index = timers_.pop_due_timer(now)) {
     request_advance(*index);
   }
@@ -107,7 +117,9 @@ void ConnectionTable::advance_connection(std::uint32_t index, TimePoint now) {
   update_count(timely_call_connection_count_, entry.has_timely_calls,
                connection.has_timely_calls());
   update_count(transfer_connection_count_, entry.has_transfers, connection.has_transfers());
-  timers_.set_timeout(index, connection.is_finished() ? kNever : timeout);
+  const bool is_silent = can_defer_advance(connection);
+  timers_.set_timeout(index, connection.is_finished() || is_silent ? kNever : timeout);
+  silent_timers_.set_timeout(index, is_silent ? timeout : kNever);
   if (connection.is_finished()) {
     by_peer_.erase(connection.get_peer());
     by_serial_.erase(connection.get_serial());

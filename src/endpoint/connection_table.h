@@ -71,8 +71,11 @@ class ConnectionTable {
   void schedule_advances(TimePoint now);
   [[nodiscard]] bool has_requests() const { return !requested_indices_.empty(); }
   /// Advances the requested and the due connections, and deletes those that have finished.
-  void advance(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return timers_.get_next_timeout(); }
+  /// `input_time` is that of InputClock.
+  void advance(TimePoint input_time, TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(timers_.get_next_timeout(), silent_timers_.get_next_timeout());
+  }
 
  private:
   struct Entry {
@@ -103,6 +106,9 @@ class ConnectionTable {
   absl::flat_hash_map<ResetToken, Connection*> by_reset_token_;
   absl::flat_hash_set<ConnectionId> revoked_ids_;
   TimerHeap timers_;
+  /// Of the connections that can defer their advance. These expire on the input clock; otherwise a
+  /// backlog would have them all advanced, to no effect, between any two batches of input.
+  TimerHeap silent_timers_;
   std::vector<std::uint32_t> requested_indices_;
   std::size_t session_connection_count_ = 0;
   std::size_t call_connection_count_ = 0;

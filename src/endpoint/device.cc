@@ -204,7 +204,7 @@ void Device::process_candidate_change(TimePoint now) {
 
 void Device::advance_connections(TimePoint now) {
   groups_.advance(now);
-  connections_.advance(now);
+  connections_.advance(input_clock_.get_time(now), now);
   if (!peer_version_error_.empty()) {
     // The error quotes the name of its peer, and a channel shows that the peer was upgraded.
     const std::string_view name =
