@@ -361,9 +361,8 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
-  // A fan-out request has 24 bytes for each listener.
-  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed)
-    count = std::max<std::uint8_t>(count, 2);
+  // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
+  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
   const float size =
       primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);

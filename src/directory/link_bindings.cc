@@ -372,7 +372,9 @@ void LinkBindings::handle_proof_request(ServerId server, const ProofRequest& req
   const bool is_proof_in_flight = slot->state.get_unanswered_count() > 0 &&
                                   now - slot->state.get_last_request().send_time <= kMinTimeout;
   if (request.requires_cookie) slot->state.set_cookie(request.cookie);
-  if (!is_proof_in_flight) start_request(*slot, now);
+  // With flows, only a proof of the new cookie answers the media that waits.
+  const bool needs_new_proof = request.requires_cookie && pool_.features != 0;
+  if (!is_proof_in_flight || needs_new_proof) start_request(*slot, now);
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {
