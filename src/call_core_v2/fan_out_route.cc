@@ -14,7 +14,7 @@ constexpr Duration kFeedbackMargin = 60ms;
 constexpr Duration kMaxPacketInterval = 65ms;
 constexpr Duration kMaxHarmlessQueueDelay = 15ms;
 constexpr Duration kAvoidanceDuration = 10s;
-// The copying relay may be cut off from all others. By then most listeners have shown that.
+// By then the copying relay is replaced, if most listeners avoid it.
 constexpr Duration kRelayAvoidanceDuration = 1s;
 
 Duration get_feedback_delay(const PathSnapshot& path) {
@@ -24,12 +24,15 @@ Duration get_feedback_delay(const PathSnapshot& path) {
 }  // namespace
 
 bool FanOutRoute::avoids_hop(ServerId copying_relay, ServerId listener_relay, TimePoint now) const {
-  const bool is_same_hop = avoided_hop_.listener_relay == listener_relay;
-  return avoided_hop_.first_relay == copying_relay &&
-         now - avoidance_time_ < (is_same_hop ? kAvoidanceDuration : kRelayAvoidanceDuration);
+  // Either relay may be cut off from all others. A queue makes a further request the greater harm.
+  const Duration age = now - avoidance_time_;
+  return !has_queue_ &&
+         ((avoided_hop_.listener_relay == listener_relay && age < kAvoidanceDuration) ||
+          (avoided_hop_.first_relay == copying_relay && age < kRelayAvoidanceDuration));
 }
 
 void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now) {
+  if (path_ != path.id || now - send_time_ > kConfirmationLifetime) probe_time_ = kDistantPast;
   send_time_ = now;
   has_queue_ = path.queue_delay > kMaxHarmlessQueueDelay;
   is_congested_ = path.is_congested;
@@ -37,6 +40,7 @@ void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, 
   if (path_ == path.id && hop_ == hop) return;
   path_ = path.id;
   hop_ = hop;
+  answer_time_ = now + 3 * path.base_delay / 2;
   settling_time_ = now + get_feedback_delay(path);
   confirmation_time_ = kDistantPast;
   feedback_deadline_ = kNever;
@@ -50,12 +54,18 @@ bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
   return true;
 }
 
+bool FanOutRoute::reserve_probe(Duration interval, TimePoint now) {
+  if (has_queue_ || now - probe_time_ < interval) return false;
+  probe_time_ = now;
+  return true;
+}
+
 void FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   const Feedback& feedback = payload.feedback.value();
   if (payload.is_urgent) {
     // The end of a talkspurt that is not marked looks the same to the listener.
     if (now >= settling_time_ && now - send_time_ < kMaxPacketInterval) feedback_deadline_ = now;
-  } else if (!feedback.arrivals.empty()) {
+  } else if (!feedback.arrivals.empty() && now >= answer_time_) {
     confirmation_time_ = now;
     feedback_deadline_ = kNever;
     if (now >= settling_time_ && feedback.packing_slack == Duration{} && !is_congested_)

@@ -18,6 +18,9 @@ class FanOutRoute {
   void record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now);
   /// Returns whether the next packet must request feedback, and records that it does.
   [[nodiscard]] bool request_feedback(const PathSnapshot& path, TimePoint now);
+  /// Returns whether the path has had no probe within `interval` of this talkspurt, and records
+  /// one.
+  [[nodiscard]] bool reserve_probe(Duration interval, TimePoint now);
   /// Precondition: `payload` has feedback.
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
   /// Returns the path of the last packet, once, if the listener misses frames. Its hop is avoided
@@ -38,8 +41,10 @@ class FanOutRoute {
   std::optional<Hop> hop_;  ///< Absent before the first packet.
   Hop avoided_hop_;
   TimePoint avoidance_time_ = kDistantPast;
-  /// From this time on, feedback concerns the packets on `path_` and `hop_`.
+  /// From these times on, an arrival and an absence concern the packets on `path_` and `hop_`.
+  TimePoint answer_time_ = kNever;
   TimePoint settling_time_ = kNever;
+  TimePoint probe_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;
   TimePoint confirmation_time_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;

@@ -12,6 +12,8 @@ namespace {
 
 // A hop between relays is not measured, so it needs the listener's margin and 25 ms for itself.
 constexpr Duration kMinHopSlack = 40ms;
+// Of a group's listener, while its path shows no sign of a failure.
+constexpr Duration kMaxProbeInterval = 10s;
 
 constexpr std::uint8_t get_bit(DueField field) { return 1U << to_underlying(field); }
 
@@ -430,7 +432,12 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   // A request per relay would lengthen a queue.
   const ServerId first_relay =
       is_avoided || (lacks_slack && !path.is_congested) ? relay : *copying_relay;
-  if (is_primary) fan_out_->record_packet(path, first_relay, now);
+  if (is_primary) {
+    fan_out_->record_packet(path, first_relay, now);
+    // Only a flow's report shows that the relay can deliver, and ends a handover.
+    if (fan_out_->reserve_probe(*needs_recent_proof ? kMaxRequestInterval : kMaxProbeInterval, now))
+      mark_probe(path.id, now, *needs_recent_proof ? Priority::kRecovery : Priority::kUpkeep);
+  }
   group.add_packet(
       media.packet,
       {path.link, peer_, relay, first_relay, *needs_recent_proof, is_primary, is_avoided}, now);

@@ -18,7 +18,12 @@ class FanOutRouteTest : public testing::Test {
       const bool requests_feedback = route_.request_feedback(path_, now_);
       if (const std::optional<PathId> failure = route_.poll_failure(now_)) return failure;
       route_.record_packet(path_, first_relay, now_);
-      if (requests_feedback && is_answered) report_arrival(30ms);
+      if (now_ >= answer_time_) {
+        report_arrival(30ms);
+        answer_time_ = kNever;
+      }
+      if (requests_feedback && is_answered)
+        answer_time_ = std::min(answer_time_, now_ + 2 * path_.base_delay);
     }
     return std::nullopt;
   }
@@ -39,6 +44,7 @@ class FanOutRouteTest : public testing::Test {
 
   PathSnapshot path_{.id = PathId{7}, .far_end = kListenerRelay, .base_delay = 50ms};
   TimePoint now_{100s};
+  TimePoint answer_time_ = kNever;
   FanOutRoute route_;
 };
 
@@ -50,7 +56,7 @@ TEST_F(FanOutRouteTest, KeepsAHopThatFeedbackConfirms) {
 TEST_F(FanOutRouteTest, AvoidsAHopThatNeverDelivers) {
   EXPECT_EQ(talk(300ms, false), path_.id);
   EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kOtherRelay, now_));
-  EXPECT_FALSE(route_.avoids_hop(kOtherRelay, kListenerRelay, now_));
+  EXPECT_TRUE(route_.avoids_hop(kOtherRelay, kListenerRelay, now_));
   EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_ + 5s));
   EXPECT_FALSE(route_.avoids_hop(kCopyingRelay, kOtherRelay, now_ + 5s));
 }
