@@ -42,6 +42,7 @@ enum class Health : std::uint8_t {
   kShortage,
   kMarginal,
   kSlow,
+  kUnshared,  ///< Direct, for a listener of a group whom a fan-out can serve.
   kSpeculative,
   kUndeliverable,
   kSuspect,
@@ -195,6 +196,9 @@ class PathSelection {
     if (path.state == PathState::kFailed) return Health::kFailed;
     if (path.state == PathState::kSuspect) return Health::kSuspect;
     if (path.is_speculative) return Health::kSpeculative;
+    // A packet for each listener would cause the queue that makes the relayed path look slow.
+    if (needs_.prefers_fan_out && path.kind == PathKind::kDirect && has_relayed_slack_)
+      return Health::kUnshared;
     if (get_slack(path, needs_) < Duration{}) return Health::kSlow;
     if (is_marginal(path)) return Health::kMarginal;
     return path.has_shortage && needs_.has_low_priority ? Health::kShortage : Health::kTimely;
@@ -220,8 +224,7 @@ class PathSelection {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
       const bool is_decisive = path.base_delay + kDecisiveDelayGain <= relayed_delay_;
-      const bool is_costly =
-          ((path.is_contended && !is_decisive) || needs_.prefers_fan_out) && has_relayed_slack_;
+      const bool is_costly = path.is_contended && !is_decisive && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
