@@ -21,8 +21,6 @@ constexpr Duration kMinMediaDuration = 40ms;
 
 // Other devices that move with this one have reached the link by then.
 constexpr Duration kCrowdedMoveAge = 3s;
-// This much voice shows whether other devices compete for a link.
-constexpr Duration kMinVoiceDuration = 1s;
 
 // How long each part of the peer's status is valid. A listener repeats it at least once a second.
 constexpr Duration kPeerQueueLifetime = 400ms;
@@ -60,15 +58,16 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
   peer_status_ = status;
   if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
   peer_status_time_ = now;
-  // An uncontended link has the full level.
-  if (status.is_congested || status.level < 1) peer_contention_time_ = now;
+  // A standby that takes no copies is contended too, and leaves a direct path without protection.
+  const auto link_count = std::ranges::count(table_.get_peer_candidates().links, false, &LinkCandidates::is_silent);
+  if (status.is_congested || (link_count > 1 && !status.has_copy_standby)) peer_contention_time_ = now;
 }
 
 DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
   const Duration age = now - peer_status_time_;
   DownlinkStatus status = age > kPeerFlagLifetime ? DownlinkStatus{} : peer_status_;
   if (age > kPeerQueueLifetime) status.queue_delay = {};
-  if (age > kPeerLevelLifetime) status.level = is_peer_contended(now) ? 0 : 1;
+  if (age > kPeerLevelLifetime) status.level = peer_status_.level < 1 || is_peer_contended(now) ? 0 : 1;
   return status;
 }
 

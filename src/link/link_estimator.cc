@@ -35,6 +35,11 @@ constexpr Duration kSpikeMemory = 1s;
 // A sample vouches for at most the longest interval between two reports.
 constexpr Duration kMaxIncreaseStep = 160ms;
 
+// The devices of a failed tower move within about 4 s, with their proofs and registrations.
+// Meanwhile files do not grow, and voice stops at the level of full frames in pairs.
+constexpr Duration kSettlingDuration = 5s;
+constexpr float kMaxSettlingLevel = 0.9F;
+
 // A policer builds no queue, so its loss counts as this excess.
 constexpr Duration kPolicerExcess = 4ms;
 
@@ -113,7 +118,7 @@ void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
   } else if (is_congested(now) || now - spike_time_ < kSpikeMemory) {
     slope = kSlowIncreasePerS * (kFloorInLevels + level_);
   }
-  level_ = std::min(1.F, level_ + slope * static_cast<float>(to_seconds(elapsed)));
+  level_ = std::min(now < settled_time_ ? kMaxSettlingLevel : 1.F, level_ + slope * static_cast<float>(to_seconds(elapsed)));
 }
 
 void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received_count,
@@ -129,12 +134,13 @@ void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received
 }
 
 void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
-  files_.record_bytes(size, !is_congested(now), now);
+  files_.record_bytes(size, !is_congested(now) && now >= settled_time_, now);
 }
 
 void LinkEstimator::restart_level(TimePoint now) {
   level_ = std::min(level_, 0.F);
   contention_time_ = now;
+  settled_time_ = now + kSettlingDuration;
   files_.restart_rate(now);
 }
 
@@ -151,6 +157,7 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .is_lossy = loss_.is_lossy(now),
           .is_congested = is_congested(now),
           .is_contended = is_contended(now),
+          .is_settling = now < settled_time_,
           .is_fresh = is_fresh,
           .file_bytes_per_s = files_.get_bytes_per_s(now),
           .voice_time = voice_time_,

@@ -32,6 +32,8 @@ struct LinkLimit {
   /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably
   /// compete for it.
   bool is_contended = false;
+  /// Traffic has just moved to the link, and that of other devices may still be arriving.
+  bool is_settling = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
@@ -66,7 +68,7 @@ class LinkEstimator {
   struct Rules {
     Duration max_congestion_duration = 20s;
     /// How long the level must have been near 0 before a queue starts a shortage.
-    Duration shortage_entry_delay = 300ms;
+    Duration shortage_entry_delay = 800ms;
     /// Talkspurts start at level 0 until this much voice has met no contention.
     Duration min_voice_duration = kMinVoiceDuration;
   };
@@ -108,6 +110,7 @@ class LinkEstimator {
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
   TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packet or move.
+  TimePoint settled_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;       ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
   Duration voice_duration_{};

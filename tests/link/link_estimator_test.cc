@@ -65,11 +65,14 @@ TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
   EXPECT_EQ(get_limit().level, 1);
 }
 
-TEST_F(LinkEstimatorTest, RisesFromZeroToFullWithinASecond) {
+TEST_F(LinkEstimatorTest, RisesWithinASecondOfAMoveButKeepsPairsWhileSettling) {
   estimator_.restart_level(now_);
   send_packet({});
   EXPECT_EQ(get_limit().level, 0);
   send_packets(1040ms, {}, 4ms);
+  EXPECT_FLOAT_EQ(get_limit().level, 0.9F);
+  EXPECT_TRUE(get_limit().is_settling);
+  send_packets(4200ms, {}, 4ms);
   EXPECT_EQ(get_limit().level, 1);
 }
 
