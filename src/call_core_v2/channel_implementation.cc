@@ -196,7 +196,8 @@ void Channel::Implementation::assess_delays(TimePoint now) {
 bool Channel::Implementation::may_announce_candidates() const {
   // Voice reaches a new link through the relays, but files name it.
   const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
-  return has_transfers_ || links.empty() || !(links.front().uplink.is_congested || links.front().uplink.is_settling);
+  return has_transfers_ || links.empty() ||
+         !(links.front().uplink.is_congested || links.front().uplink.is_settling);
 }
 
 bool Channel::Implementation::has_distant_link() const {

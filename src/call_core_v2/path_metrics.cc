@@ -59,15 +59,18 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
   if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
   peer_status_time_ = now;
   // A standby that takes no copies is contended too, and leaves a direct path without protection.
-  const auto link_count = std::ranges::count(table_.get_peer_candidates().links, false, &LinkCandidates::is_silent);
-  if (status.is_congested || (link_count > 1 && !status.has_copy_standby)) peer_contention_time_ = now;
+  const auto link_count =
+      std::ranges::count(table_.get_peer_candidates().links, false, &LinkCandidates::is_silent);
+  if (status.is_congested || (link_count > 1 && !status.has_copy_standby))
+    peer_contention_time_ = now;
 }
 
 DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
   const Duration age = now - peer_status_time_;
   DownlinkStatus status = age > kPeerFlagLifetime ? DownlinkStatus{} : peer_status_;
   if (age > kPeerQueueLifetime) status.queue_delay = {};
-  if (age > kPeerLevelLifetime) status.level = peer_status_.level < 1 || is_peer_contended(now) ? 0 : 1;
+  if (age > kPeerLevelLifetime)
+    status.level = peer_status_.level < 1 || is_peer_contended(now) ? 0 : 1;
   return status;
 }
 

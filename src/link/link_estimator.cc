@@ -118,7 +118,8 @@ void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
   } else if (is_congested(now) || now - spike_time_ < kSpikeMemory) {
     slope = kSlowIncreasePerS * (kFloorInLevels + level_);
   }
-  level_ = std::min(now < settled_time_ ? kMaxSettlingLevel : 1.F, level_ + slope * static_cast<float>(to_seconds(elapsed)));
+  level_ = std::min(now < settled_time_ ? kMaxSettlingLevel : 1.F,
+                    level_ + slope * static_cast<float>(to_seconds(elapsed)));
 }
 
 void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received_count,

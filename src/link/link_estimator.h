@@ -111,7 +111,7 @@ class LinkEstimator {
   TimePoint congestion_end_time_ = kDistantPast;
   TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packet or move.
   TimePoint settled_time_ = kDistantPast;
-  TimePoint spike_time_ = kDistantPast;       ///< Of the last sample above the threshold.
+  TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
   Duration voice_duration_{};
   /// When the link was last uncongested, or the level clearly above 0.
