@@ -22,6 +22,8 @@ constexpr std::size_t kMaxPackedFrameCount = 3;
 constexpr std::size_t kDirectArrivalCount = 6;
 // This many consecutive late packets are more than jitter.
 constexpr int kLatePacketCount = 2;
+// Direct frames that are overdue for longer than a burst of loss may go to a former NAT mapping.
+constexpr Duration kMappingCheckDelay = 60ms;
 // A deadline margin that exceeds the usual one by less is not worth its bytes.
 constexpr Duration kMinReportedMarginExcess = 3ms;
 
@@ -187,7 +189,7 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
   }
   if (links_.find_snapshot(frame_link_) != nullptr)
     links_.get_monitor(frame_link_).record_overdue_frame(now);
-  links_.verify_mappings(now);
+  mapping_time_ = now + kMappingCheckDelay;
   // Either end of the direct path may have failed, so the report leaves on its link and on another.
   // A relay reaches any link of the peer.
   const std::span<const PathSnapshot> paths = paths_.get_snapshots(now);
@@ -226,11 +228,15 @@ void FrameReceiver::advance(TimePoint now) {
         check_time_ = now;
     }
   }
+  if (now >= mapping_time_) {
+    mapping_time_ = kNever;
+    if (state_ == State::kOverdue) links_.verify_mappings(now);
+  }
   if (now >= feedback_time_) mark_feedback(direct_path_, now);
 }
 
 TimePoint FrameReceiver::get_next_timeout() const {
-  TimePoint timeout = std::min(state_timeout_, feedback_time_);
+  TimePoint timeout = std::min({state_timeout_, feedback_time_, mapping_time_});
   for (const CallState& call : calls_.get_calls())
     timeout = std::min(timeout, call.reorder_buffer.get_next_timeout());
   return timeout;

@@ -70,8 +70,9 @@ class FrameReceiver {
   LinkId largest_number_link_{};
   LinkId frame_link_{};  ///< Of the newest frame.
   bool is_frame_relayed_ = false;
-  bool is_late_ = false;       ///< The newest frame, apart from its wait for packing.
-  int late_packet_count_ = 0;  ///< Consecutive. Saturates.
+  TimePoint mapping_time_ = kNever;  ///< When the links' NAT mappings are verified.
+  bool is_late_ = false;             ///< The newest frame, apart from its wait for packing.
+  int late_packet_count_ = 0;        ///< Consecutive. Saturates.
   State state_ = State::kSilent;
   std::optional<PathId> direct_path_;         ///< Back to the source of unreported direct frames.
   absl::InlinedVector<Arrival, 1> arrivals_;  ///< The newest packets with frames, oldest first.

@@ -77,7 +77,7 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
                                                primary != nullptr && primary->is_in_doubt() &&
                                                !metrics_.is_link_congested(primary->link)) {
-    situation.search_time = primary->suspect_time + kRescueDelay;
+    situation.search_time = primary->suspect_time + 2 * kRescueDelay;
     situation.needs_direct_path |= now >= situation.search_time;
   }
   return situation;
@@ -170,10 +170,11 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
         metrics_.find_relayed_path(path.link, situation.now) != &path) {
       return kNever;
     }
-    return request_time +
-           std::clamp(outage / 4,
-                      situation.is_crowded ? kMinCrowdedProbeInterval : kMinProbeInterval,
-                      kMaxProbeInterval);
+    // The primary's frames find the end of an outage sooner than any probe.
+    const bool can_wait = situation.is_crowded || path.state == PathState::kFailed;
+    return request_time + std::clamp(outage / 4,
+                                     can_wait ? kMinCrowdedProbeInterval : kMinProbeInterval,
+                                     kMaxProbeInterval);
   }
   if (situation.search_time != kNever && request_time < situation.primary->suspect_time &&
       metrics_.is_link_up(path.link)) {
@@ -208,7 +209,8 @@ bool PathChecks::has_unmeasured_files(const Path& relayed, TimePoint request_tim
 }
 
 TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
-  if (path.is_triggered && (!metrics_.is_crowded(situation.now) || path.kind == PathKind::kLocal || is_needed(path, situation)))
+  if (path.is_triggered && (!metrics_.is_crowded(situation.now) || path.kind == PathKind::kLocal ||
+                            is_needed(path, situation)))
     return situation.now;
   if (demand_.activity == Activity::kIdle) return kNever;
   if (path.challenge_count == 0 && path.has_lease(situation.now))
@@ -241,14 +243,19 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
                                                primary != nullptr && primary->is_in_doubt() &&
                                                path.check_time < primary->suspect_time) {
-    return situation.now;
+    return primary->suspect_time + kRescueDelay;
   }
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
-    if (demand_.activity == Activity::kTransferring || situation.relays_files ||
-        primary == nullptr || situation.lacks_working_primary ||
-        (!is_timely(*primary) && is_timely(path))) {
+    if (demand_.activity == Activity::kTransferring && !situation.relays_files) {
+      // Files that have not used the path lately have chosen others.
+      const bool has_files =
+          path.traffic && situation.now - path.traffic->media_time < kAdoptionInterval;
+      time =
+          std::min(time, path.check_time + (has_files ? kMinProbeInterval : 2 * kAdoptionInterval));
+    } else if (situation.relays_files || primary == nullptr || situation.lacks_working_primary ||
+               (!is_timely(*primary) && is_timely(path))) {
       time = std::min(time, path.check_time + kMinProbeInterval);
     } else if (is_preferable(path, *primary, situation.now)) {
       time = std::min(time, path.check_time + kAdoptionInterval);
@@ -317,9 +324,11 @@ bool PathChecks::has_better_pair(const Path& path, const Situation& situation) c
   // Files use all pairs of links, and without relays any of them may be the only one that works.
   const bool is_per_link_pair = situation.needs_direct_path || lacks_timely_relay(path) ||
                                 demand_.activity == Activity::kTransferring;
+  // In silence, one pair on a LAN or mesh is enough, and its renewals replace the keepalives.
+  const bool is_per_link = is_per_link_pair || situation.had_media;
   const auto rank = rank_pair(path, situation.now);
   return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
-    if (other.is_relayed() || other.link != path.link || other.is_in_doubt() ||
+    if (other.is_relayed() || (is_per_link && other.link != path.link) || other.is_in_doubt() ||
         (is_per_link_pair && other.remote_link != path.remote_link)) {
       return false;
     }
@@ -347,12 +356,14 @@ void PathChecks::add_challenge(const Path& path, Priority priority, TimePoint no
     due_checks_.push_back({.path = relayed->id, .priority = priority, .requests_challenge = true});
 }
 
-void PathChecks::add_spare_check(const Path& path, TimePoint time, Priority priority, TimePoint now) {
+void PathChecks::add_spare_check(const Path& path, TimePoint time, Priority priority,
+                                 TimePoint now) {
   if (time > now) {
     timeout_ = std::min(timeout_, time);
     return;
   }
-  if (std::ranges::count(due_checks_, path.id, &DueCheck::path) == 0) add_challenge(path, priority, now);
+  if (std::ranges::count(due_checks_, path.id, &DueCheck::path) == 0)
+    add_challenge(path, priority, now);
 }
 
 void PathChecks::plan_exploration(const Situation& situation) {
@@ -373,12 +384,16 @@ void PathChecks::plan_exploration(const Situation& situation) {
   }
   // One pair stays open through its NATs, since without the pool none could be opened.
   if (open != nullptr) {
-    add_spare_check(*open, open->challenge_count == 0 ? open->answer_time + kMappingRefreshInterval : get_retry_time(*open, situation), Priority::kUpkeep, now);
+    add_spare_check(*open,
+                    open->challenge_count == 0 ? open->answer_time + kMappingRefreshInterval
+                                               : get_retry_time(*open, situation),
+                    Priority::kUpkeep, now);
   } else if (untried != nullptr && !situation.is_crowded) {
     add_spare_check(*untried, get_retry_time(*untried, situation), Priority::kExploration, now);
   }
   if (oldest == nullptr || oldest->check_time + kExplorationInterval > now)
-    exploration_time_ = std::max(exploration_time_, (oldest == nullptr ? now : oldest->check_time) + kExplorationInterval);
+    exploration_time_ = std::max(
+        exploration_time_, (oldest == nullptr ? now : oldest->check_time) + kExplorationInterval);
   if (oldest != nullptr) add_spare_check(*oldest, exploration_time_, Priority::kExploration, now);
 }
 

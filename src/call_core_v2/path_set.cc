@@ -16,7 +16,7 @@ constexpr Duration kValidationLifetime = 400ms;
 constexpr Duration kMaxSuspectDuration = 300ms;
 // A direct path keeps its estimates over the pauses of a conversation.
 constexpr Duration kMeterLifetime = 10s;
-// A challenge that is unanswered for this long may have been answered to a former NAT mapping.
+// A direct path that is suspect for longer than a burst of loss may have a new NAT mapping.
 constexpr Duration kPeerOverdueAge = 80ms;
 constexpr Duration kStepTolerance = 8ms;
 // The interval of keepalives, and a few attempts.
@@ -127,7 +127,6 @@ void PathSet::mark_suspect(Path& path, TimePoint now) {
   if (path.is_in_doubt()) return;
   path.state = PathState::kSuspect;
   path.suspect_time = now;
-  if (path.kind == PathKind::kDirect && path.has_unanswered_media()) links_.verify_mappings(now);
 }
 
 void PathSet::mark_failed(Path& path, TimePoint now) {
@@ -196,8 +195,13 @@ std::optional<PathId> PathSet::handle_payload(const IncomingPacket& packet,
 
   if (payload.challenge) {
     Path& path = *table_.find_path(*direct_path);
-    path.is_triggered |= now - path.lease_time > kSharedRenewalAge && payload.responses.empty();
-    path.is_triggered |= !path.has_lease(now);
+    if (path.has_lease(now)) {
+      path.is_triggered |= now - path.lease_time > kSharedRenewalAge && payload.responses.empty() &&
+                           (demand_.has_media() || path.kind == PathKind::kLocal);
+    } else {
+      // The peer's NAT may have dropped the earlier challenges, and is open now.
+      path.is_triggered |= path.challenge_count > 0 || path.answer_time == kDistantPast;
+    }
   }
   return direct_path;
 }
@@ -346,13 +350,12 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const RelayFlow& flow = *path->traffic->flow;
   // A direct primary always has media in flight. Its standby learns of that when it is needed.
   const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
-  const bool is_deferred = primary != nullptr &&
-                           demand_.activity == Activity::kTalking && !primary->is_relayed() &&
-                           primary->state == PathState::kUsable &&
+  const bool is_deferred = primary != nullptr && demand_.activity == Activity::kTalking &&
+                           !primary->is_relayed() && primary->state == PathState::kUsable &&
                            metrics_.may_send_media(*primary, now);
   const std::optional<Handover> handover = ledger_.make_handover(
-      path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(), now + metrics_.get_uplink_delay(*path),
-      is_deferred ? &primary->get_address() : nullptr);
+      path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(),
+      now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
   path->traffic->next_packet = {.options = options, .is_complete = !is_deferred};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
 }
@@ -362,9 +365,12 @@ ChallengeToken PathSet::create_challenge(PathId id, TimePoint now) {
     return now - challenge.sent.send_time > kChallengeLifetime;
   });
   if (challenges_.size() == kMaxChallengeCount) challenges_.erase(challenges_.begin());
-  const bool is_peer_overdue = !challenges_.empty() &&
-                               challenges_.back().sent.send_time > answer_time_ &&
-                               now - challenges_.back().sent.send_time > kPeerOverdueAge;
+  // Most direct pairs never answer, so only a relayed challenge counts.
+  const bool is_peer_overdue = std::ranges::any_of(challenges_, [&](const PendingChallenge& each) {
+    const Path* path = table_.find_path(each.sent.path);
+    return each.sent.send_time > answer_time_ && path != nullptr && path->is_relayed() &&
+           now - each.sent.send_time > metrics_.get_challenge_timeout(*path);
+  });
   // A silent connection asks only at first, since its peer may be gone for long.
   if (is_peer_overdue && (demand_.has_media() || now - answer_time_ < kSilentDoubtDuration))
     links_.verify_mappings(now);
@@ -487,6 +493,9 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
     if (path.is_relayed())
       links_.get_monitor(path.link).record_timeout(path.traffic->flow->get_unanswered_time());
   }
+  if (path.state == PathState::kSuspect && path.kind == PathKind::kDirect &&
+      path.has_unanswered_media() && has_passed(path.suspect_time + kPeerOverdueAge))
+    links_.verify_mappings(now);
   if (path.state == PathState::kSuspect && has_passed(path.suspect_time + kMaxSuspectDuration))
     mark_failed(path, now);
   if (!path.is_relayed() && path.challenge_count >= kMaxUnansweredCount &&
