@@ -13,6 +13,8 @@ namespace roamlink {
 inline constexpr Duration kDelayJitter = 5ms;
 /// The base delay of a cellular link.
 inline constexpr Duration kUsualLinkDelay = 35ms;
+/// Half of this RTT meets the default deadline, so a frame is audible even if it includes a queue.
+inline constexpr Duration kUsualRtt = 180ms;
 /// The error of an offset that was measured over a route whose directions differ by 30 ms.
 inline constexpr Duration kAsymmetryMargin = 15ms;
 

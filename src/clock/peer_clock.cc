@@ -19,8 +19,6 @@ constexpr Duration kReportInterval = 30s;
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
-// Half of this RTT meets the default deadline, so a frame is audible even if it includes a queue.
-constexpr Duration kUsualRtt = 180ms;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -41,6 +39,7 @@ PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::
   inbound_route_ = route;
   const Duration bound = now.time_since_epoch() - send_time_.since_origin;
 
+  limiter_.add_packet(route, bound, now);
   bool is_step = std::exchange(has_discontinuity_, false);
   if (is_first && is_bounded_) {
     filter_.set_initial_bounds({bound - std::max(now - handshake_time_, {}), bound}, now);
@@ -49,11 +48,12 @@ PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::
     if (result != OffsetFilter::BoundResult::kConsistent) {
       is_unverified_ = true;
       min_peer_time_ = send_time_;
+      limiter_.check_fastest_packet(offset_ - max_error_);
     }
     if (result == OffsetFilter::BoundResult::kShifted) record_step();
     if (result == OffsetFilter::BoundResult::kDisjoint) {
       // A queue or a slower path hides a part of the step, so nothing bounds its size.
-      filter_.discard_bounds();
+      discard_bounds();
       record_step();
       is_bounded_ = false;
       is_step = true;
@@ -94,10 +94,14 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
     needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
   }
-  if (std::exchange(needs_restart_, false)) filter_.discard_bounds();
+  if (std::exchange(needs_restart_, false)) discard_bounds();
   const OffsetFilter::Result result = filter_.add_round_trip(
       {lower, upper}, add_unmeasured_queue(upper - lower, baseline), arrival_time_, inbound_route_);
-  if (result.is_step) record_step();
+  if (result.is_step) {
+    limiter_.discard_bounds();
+    record_step();
+  }
+  limiter_.add_round_trip({lower, upper}, result.base_delay, baseline.is_mixed, send_time);
   if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
       round_trip_count_ < kInitialRoundTripCount) {
     ++round_trip_count_;
@@ -147,7 +151,9 @@ void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseli
     idle_inbound_end_time_ = kDistantPast;
   } else if (baseline.max_outbound_excess > Duration{} && !baseline.is_mixed) {
     const Duration delay = std::max(rtt - baseline.max_outbound_excess, {}) / 2;
-    const bool is_explained = std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
+    // Jitter alone can report a shorter queue, in either direction.
+    const bool is_explained = baseline.max_outbound_excess > 2 * kAsymmetryMargin &&
+                              std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
     if (is_explained) inbound_delay_ = baseline.max_base_delay;
     if (is_explained || arrival_time_ < idle_inbound_end_time_)
       idle_inbound_end_time_ = arrival_time_ + kQueueDirectionLifetime;
@@ -155,7 +161,7 @@ void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseli
 }
 
 void PeerClock::handle_peer_discontinuity() {
-  filter_.discard_bounds();
+  discard_bounds();
   peer_offsets_.clear();
   report_time_ = kDistantPast;
   report_send_time_ = {Duration::min()};
@@ -180,6 +186,11 @@ void PeerClock::record_step() {
   route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
+}
+
+void PeerClock::discard_bounds() {
+  filter_.discard_bounds();
+  limiter_.discard_bounds();
 }
 
 void PeerClock::discard_peer_reference() {
@@ -278,12 +289,16 @@ void PeerClock::update_offset() {
     likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
-  if (route_offset_ && !reference_offset_)
-    max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
+  if (reference_offset_) {
+    limiter_.discard_bounds();
+    return;
+  }
+  if (route_offset_) max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
+  max_error_ = offset_ - limiter_.limit_offset(offset_ - max_error_, distrusts_servers_);
 }
 
 Duration PeerClock::get_deadline_margin() const {
-  return is_bounded_ ? max_error_ + kDeliveryMargin : kUnboundedMargin;
+  return is_bounded() ? max_error_ + kDeliveryMargin : kUnboundedMargin;
 }
 
 Duration PeerClock::get_peer_margin() const {
@@ -291,7 +306,7 @@ Duration PeerClock::get_peer_margin() const {
 }
 
 bool PeerClock::needs_round_trip(Duration slack) const {
-  if (is_unverified_ || !is_bounded_) return true;
+  if (is_unverified_ || !is_bounded()) return true;
   const bool may_improve = round_trip_count_ < kInitialRoundTripCount &&
                            slack + max_error_ - kAsymmetryMargin > Duration{};
   return slack < Duration{} &&

@@ -6,6 +6,7 @@
 
 #include "clock/device_clock.h"
 #include "clock/offset_filter.h"
+#include "clock/offset_limiter.h"
 
 namespace roamlink {
 
@@ -57,9 +58,9 @@ class PeerClock {
   [[nodiscard]] Duration get_deadline_margin() const;
   /// Returns the margin that a sender expects its peer to subtract. The peer enforces its own.
   [[nodiscard]] Duration get_peer_margin() const;
-  /// Returns false from a discontinuity, or a packet that proves a step, until the next round trip.
-  /// The margin then exceeds every deadline.
-  [[nodiscard]] bool is_bounded() const { return is_bounded_; }
+  /// Returns false from a discontinuity, or a packet that suggests a step, until the next round
+  /// trip. The margin then exceeds every deadline.
+  [[nodiscard]] bool is_bounded() const { return is_bounded_ && !limiter_.awaits_round_trip(); }
   /// Returns whether the receiver should start a round trip, after the last inbound packet carried
   /// a frame with `slack` until its expiry. `slack` is negative for a dropped frame.
   [[nodiscard]] bool needs_round_trip(Duration slack) const;
@@ -72,6 +73,7 @@ class PeerClock {
 
   /// Distrusts the offsets of both devices, which may not have noticed the step.
   void record_step();
+  void discard_bounds();
   void discard_peer_reference();
   /// Compares the offsets of both devices.
   void update_common_offsets();
@@ -95,6 +97,7 @@ class PeerClock {
   OffsetFilter filter_{
       2 * kUsualLinkDelay,
       kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
+  OffsetLimiter limiter_;
 
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;

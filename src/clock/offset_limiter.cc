@@ -1,0 +1,90 @@
+#include "clock/offset_limiter.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace roamlink {
+namespace {
+
+// A base delay may include a queue, so it never counts for more than meets the default deadline.
+constexpr Duration kMaxAssumedAge = kUsualRtt / 2;
+
+}  // namespace
+
+void OffsetLimiter::add_packet(std::uint64_t route, Duration bound, TimePoint now) {
+  if (suspicion_ && suspicion_->max_offset)
+    *suspicion_->max_offset += DriftRange{}.get_change(now - routes_.front().packet_time).lower;
+  auto entry = std::ranges::find(routes_, route, &Route::key);
+  if (entry == routes_.end()) {
+    if (routes_.size() == kMaxRouteCount) routes_.pop_back();
+    entry = routes_.insert(routes_.end(), Route{.key = route});
+  }
+  const Duration drift = DriftRange{}.get_change(now - entry->packet_time).upper;
+  entry->upper_bound = std::min(bound, entry->upper_bound.value_or(bound) + drift);
+  entry->packet_time = now;
+  std::rotate(routes_.begin(), entry, entry + 1);
+}
+
+void OffsetLimiter::check_fastest_packet(Duration expiry_offset) {
+  assert(!routes_.empty());
+  const Route& route = routes_.front();
+  // A new route may be faster by any delay.
+  const Duration min_age = route.base_delay ? find_lowest_base_delay().value_or(0ms) : 0ms;
+  if (route.upper_bound && *route.upper_bound - expiry_offset < std::min(min_age, kMaxAssumedAge))
+    suspicion_ = Suspicion{.start_time = route.packet_time};
+}
+
+void OffsetLimiter::add_round_trip(const OffsetRange& bounds, Duration base_delay, bool is_mixed,
+                                   TimePoint send_time) {
+  assert(!routes_.empty());
+  Route& route = routes_.front();
+  route.has_round_trip = true;
+  if (!is_mixed) {
+    route.base_delay = base_delay;
+    // An earlier packet that beats this round trip's lower bound took a route that has changed.
+    route.upper_bound =
+        std::max(route.upper_bound.value_or(bounds.upper), bounds.lower + 2 * base_delay);
+  }
+  if (!suspicion_ || send_time < suspicion_->start_time) return;
+  const Duration outbound_delay = std::min(bounds.get_width() / 2, base_delay) - kAsymmetryMargin;
+  const Duration offset = bounds.lower + std::max(outbound_delay, {});
+  suspicion_->max_offset = std::max(suspicion_->max_offset.value_or(offset), offset);
+}
+
+void OffsetLimiter::discard_bounds() {
+  for (Route& route : routes_) route.upper_bound.reset();
+  suspicion_.reset();
+}
+
+Duration OffsetLimiter::limit_offset(Duration expiry_offset, bool follows_step) {
+  const Duration offset = apply_route_limit(expiry_offset, follows_step || suspicion_);
+  if (!suspicion_ || !suspicion_->max_offset) return offset;
+  if (*suspicion_->max_offset + kDelayJitter < offset) return *suspicion_->max_offset;
+  suspicion_.reset();
+  return offset;
+}
+
+std::optional<Duration> OffsetLimiter::find_lowest_base_delay() const {
+  std::optional<Duration> lowest_delay;
+  for (const Route& route : routes_) {
+    if (route.base_delay && (!lowest_delay || route.base_delay < lowest_delay))
+      lowest_delay = route.base_delay;
+  }
+  return lowest_delay;
+}
+
+Duration OffsetLimiter::apply_route_limit(Duration expiry_offset, bool is_in_doubt) const {
+  assert(!routes_.empty());
+  const Route& route = routes_.front();
+  // Until its first round trip, a route is taken to be no faster than the known ones.
+  const std::optional<Duration> delay =
+      route.has_round_trip ? route.base_delay : find_lowest_base_delay();
+  if (!delay || !route.upper_bound) return expiry_offset;
+  // While the margin covers the difference, it is likelier jitter, and a limit would lose frames.
+  if (!is_in_doubt && *route.upper_bound - expiry_offset >= std::min(*delay, kMaxAssumedAge))
+    return expiry_offset;
+  const Duration min_age = std::min(*delay + std::min(*delay, kAsymmetryMargin), kMaxAssumedAge);
+  return std::min(expiry_offset, *route.upper_bound - min_age);
+}
+
+}  // namespace roamlink
