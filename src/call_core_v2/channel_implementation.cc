@@ -1,6 +1,7 @@
 #include "call_core_v2/channel_implementation.h"
 
 #include <algorithm>
+#include <bit>
 #include <cassert>
 #include <utility>
 
@@ -34,6 +35,18 @@ Channel::Implementation::Implementation(const CoreContext& context, DeviceId pee
     paths_.add_hint(route->remote, route->link);
 }
 
+void Channel::Implementation::apply_local_changes(TimePoint now) {
+  const CandidateChange change = std::exchange(local_change_, CandidateChange::kNone);
+  if (change >= CandidateChange::kReturn || updated_links_ != 0) liveness_.expedite_attempt();
+  for (; updated_links_ != 0; updated_links_ &= updated_links_ - 1)
+    paths_.handle_link_update(static_cast<LinkId>(std::countr_zero(updated_links_)));
+  if (change != CandidateChange::kNone) paths_.handle_local_change(now);
+  if (change < CandidateChange::kReturn || !has_sessions()) return;
+  // If the link has no spare budget, or the packet is lost, the next keepalive carries them.
+  if (const std::optional<PathId> path = paths_.find_control_path(now))
+    builder_.mark_field(DueField::kCandidates, *path, Priority::kExploration, now);
+}
+
 Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacket& packet,
                                                              TimePoint now) {
   assert(packet.header.space == PacketSpace::kRealtime);
@@ -41,6 +54,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   std::optional<v2::PeerState> state = payload ? v2::decode_peer_state(*payload) : std::nullopt;
   if (!state || payload->frames.empty() == packet.header.has_media) return PacketResult::kMalformed;
   if (payload->closes_connection) return PacketResult::kClosesConnection;
+  apply_local_changes(now);
   const std::optional<PeerTime> send_time = clock_.handle_payload(packet, *payload, now);
   if (!send_time) return PacketResult::kAccepted;
 
@@ -49,7 +63,10 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   if (payload->refuses_frame_packets) builder_.set_allows_frame_packets(false);
   const std::optional<PathId> reverse_path =
       packet.header.is_frame_packet ? std::nullopt : paths_.handle_payload(packet, *payload, now);
-  if (payload->feedback) sender_.handle_feedback(*payload, now);
+  if (payload->feedback) {
+    sender_.handle_feedback(*payload, now);
+    builder_.handle_feedback(*payload, now);
+  }
   receiver_.handle_payload(packet, *payload, *send_time, reverse_path, now);
   if (reverse_path && !context_.input_clock.is_request_expired())
     reply_to_payload(*payload, *reverse_path, now);
@@ -80,21 +97,34 @@ void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot&
       payload.acknowledgement = state_.make_acknowledgement();
       return;
     case DueField::kChallenge:
-      payload.challenge = paths_.create_challenge(path.id, now);
-      payload.is_urgent |= liveness_.is_in_doubt();
-      return;
-    case DueField::kChallengeRequest:
-      payload.requests_challenge = true;
+      return attach_challenge(path.id, payload, now);
+    case DueField::kPathCheck: {
+      const std::span<const v2::DueCheck> checks = paths_.get_due_checks();
+      const auto check = std::ranges::find_if(
+          checks, [&](const v2::DueCheck& each) { return each.path == path.id && !each.is_probe; });
+      if (check == checks.end()) return;
+      payload.requests_challenge = check->requests_challenge;
+      return attach_challenge(path.id, payload, now);
+    }
+    case DueField::kLivenessCheck:
+      if (!liveness_.has_check()) return;
+      attach_challenge(path.id, payload, now);
+      // The peer answers a search through a relay without the candidates.
+      if (liveness_.is_in_doubt() && path.kind == v2::PathKind::kRelayed) return;
+      [[fallthrough]];
+    case DueField::kCandidates:
+      if (may_announce_candidates()) state_.attach_candidates(payload);
       return;
     case DueField::kCallList:
       return state_.attach_call_list(payload);
-    case DueField::kCandidates:
-      // The peer answers a search through a relay without them.
-      if (may_announce_candidates() &&
-          (!payload.is_urgent || !payload.responses.empty() || path.kind != v2::PathKind::kRelayed))
-        state_.attach_candidates(payload);
-      return;
   }
+}
+
+void Channel::Implementation::attach_challenge(PathId path, RealtimePayload& payload,
+                                               TimePoint now) {
+  if (!payload.challenge) payload.challenge = paths_.create_challenge(path, now);
+  payload.is_urgent |= liveness_.is_in_doubt();
+  state_.attach_call_list(payload);
 }
 
 void Channel::Implementation::stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) {
@@ -137,20 +167,26 @@ std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint no
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 
-v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
-  const std::optional<PathId> primary = sender_.get_plan().primary;
-  const auto has_primary = [&] {
-    const auto path = primary ? paths_.find_snapshot(*primary, now) : std::nullopt;
-    return path && is_working(*path);
-  };
+bool Channel::Implementation::is_connecting() const {
+  return !liveness_.has_confirmed_path_before() ||
+         std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting);
+}
+
+bool Channel::Implementation::lacks_path(TimePoint now) const {
   const auto is_down = [](const v2::LinkSnapshot& link) {
     return link.state == v2::LinkState::kDown;
   };
+  // A link is down if no relay answers on it, and a direct path may still work.
+  if (!is_talking(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
+  const std::optional<PathId> primary = sender_.get_plan().primary;
+  const auto path = primary ? paths_.find_snapshot(*primary, now) : std::nullopt;
+  return !path || !is_working(*path);
+}
+
+v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
   return {.has_sessions = has_sessions(),
-          .needs_path = is_talking(now) || !liveness_.has_confirmed_path_before() ||
-                        std::ranges::any_of(calls_.get_calls(), &CallState::is_connecting),
-          .lacks_path = (is_talking(now) && !has_primary()) ||
-                        std::ranges::all_of(links_.get_snapshots(), is_down),
+          .needs_path = is_talking(now) || is_connecting(),
+          .lacks_path = lacks_path(now),
           .check = get_check_priority(now),
           .reply_path = reply_path_};
 }
@@ -159,22 +195,21 @@ void Channel::Implementation::mark_due_checks(TimePoint now) {
   for (const v2::DueCheck& check : paths_.get_due_checks()) {
     if (check.is_probe) {
       builder_.mark_probe(check.path, now, check.priority);
-      continue;
+    } else {
+      builder_.mark_field(DueField::kPathCheck, check.path, check.priority, now);
     }
-    builder_.mark_field(DueField::kChallenge, check.path, check.priority, now);
-    builder_.mark_field(DueField::kCallList, check.path, check.priority, now);
-    if (check.requests_challenge)
-      builder_.mark_field(DueField::kChallengeRequest, check.path, check.priority, now);
   }
 }
 
 void Channel::Implementation::send_frames(bool ignores_packing, TimePoint now) {
+  apply_local_changes(now);
   if (state_.update_call_list(now)) liveness_.expedite_attempt();
   const v2::Activity activity = is_talking(now)  ? v2::Activity::kTalking
                                 : has_transfers_ ? v2::Activity::kTransferring
                                 : has_sessions() ? v2::Activity::kSilent
                                                  : v2::Activity::kIdle;
   paths_.set_activity(activity, get_min_deadline(), now);
+  paths_.set_prefers_fan_out(calls_.prefers_fan_out(now));
   paths_.advance(now);
   builder_.drop_expired_packets(now);
   sender_.send_frames(clock_.get_clock().get_peer_margin(), ignores_packing, now);

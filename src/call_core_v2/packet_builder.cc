@@ -10,11 +10,19 @@
 namespace roamlink::v2 {
 namespace {
 
+// A hop between relays is not measured, so it needs the listener's margin and 25 ms for itself.
+constexpr Duration kMinHopSlack = 40ms;
+
 constexpr std::uint8_t get_bit(DueField field) { return 1U << to_underlying(field); }
 
 TrafficClass classify_control(const RealtimePayload& payload) {
   const bool is_check = payload.challenge || !payload.responses.empty() || payload.acknowledgement;
   return is_check && !payload.feedback ? TrafficClass::kCheck : TrafficClass::kFeedback;
+}
+
+bool is_empty(const RealtimePayload& payload) {
+  return !payload.challenge && payload.responses.empty() && !payload.feedback &&
+         !payload.acknowledgement && payload.call_list.empty() && payload.candidate_set.empty();
 }
 
 /// Returns a writer of the plaintext in `buffer`, which leaves room for the header and the tag.
@@ -109,11 +117,10 @@ void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, T
   packet->field_mask |= get_bit(DueField::kCallList) | get_bit(DueField::kCandidates);
 }
 
-bool PacketBuilder::raise_challenge_priority(Priority priority) {
-  constexpr std::uint8_t kMask = get_bit(DueField::kChallenge) | get_bit(DueField::kCandidates);
+bool PacketBuilder::raise_priority(DueField field, Priority priority) {
   bool is_waiting = false;
   for (DuePacket& packet : due_packets_) {
-    if ((packet.field_mask & kMask) != kMask) continue;
+    if ((packet.field_mask & get_bit(field)) == 0) continue;
     raise_priority(packet, priority);
     is_waiting = true;
   }
@@ -143,8 +150,6 @@ std::optional<Transmit> PacketBuilder::build_packet(const DuePacket& packet, Dat
                                                     TimePoint now) {
   const std::optional<PathSnapshot> path = paths_.find_snapshot(packet.path, now);
   if (!path) return std::nullopt;
-  // A challenge or a probe starts a timeout.
-  if ((packet.field_mask & get_bit(DueField::kChallenge)) != 0) owner_.request_advance();
   if (packet.is_probe && path->kind == PathKind::kRelayed) {
     return build_media_packet(
         *path, {.traffic_class = TrafficClass::kCheck, .fields = {.requests_report = true}}, buffer,
@@ -159,18 +164,24 @@ std::optional<Transmit> PacketBuilder::build_packet(const DuePacket& packet, Dat
     if ((packet.field_mask & get_bit(DueField{index})) != 0)
       provider_.fill_field(DueField{index}, *path, payload, now);
   }
+  if (is_empty(payload)) return std::nullopt;
+  // A challenge starts a timeout.
+  if (payload.challenge) owner_.request_advance();
   const bool is_addressed = packet.is_addressed || (payload.challenge && payload.is_urgent);
   return build_control_packet(payload, *path, is_addressed, buffer, now);
 }
 
-void PacketBuilder::send_close(PathId path, TimePoint now) {
-  const std::optional<PathSnapshot> snapshot = paths_.find_snapshot(path, now);
-  if (!snapshot) return;
-  RealtimePayload payload{.closes_connection = true};
+void PacketBuilder::send_control_packet(RealtimePayload payload, const PathSnapshot& path,
+                                        TimePoint now) {
   DatagramBuffer buffer;
   if (const auto transmit =
-          build_control_packet(payload, *snapshot, /*is_addressed=*/false, buffer, now))
-    links_.get_egress(snapshot->link).send_datagram(*transmit, Priority::kRecovery, now);
+          build_control_packet(payload, path, /*is_addressed=*/false, buffer, now))
+    links_.get_egress(path.link).send_datagram(*transmit, Priority::kRecovery, now);
+}
+
+void PacketBuilder::send_close(PathId path, TimePoint now) {
+  if (const std::optional<PathSnapshot> snapshot = paths_.find_snapshot(path, now))
+    send_control_packet({.closes_connection = true}, *snapshot, now);
 }
 
 ByteView PacketBuilder::seal_payload(const RealtimePayload& payload, DatagramBuffer& buffer,
@@ -307,6 +318,16 @@ std::optional<std::uint64_t> PacketBuilder::send_transfer_packet(PathId path, Pa
   return number;
 }
 
+void PacketBuilder::announce_call(RealtimePayload& payload, const PathSnapshot& path,
+                                  TimePoint now) {
+  RealtimePayload announcement;
+  provider_.fill_field(DueField::kCallList, path, announcement, now);
+  if (announcement.call_list.empty()) return;
+  if (estimate_encoded_size(payload) + announcement.call_list.size() > kMinMtuPayloadSize)
+    return send_control_packet(announcement, path, now);
+  payload.call_list = announcement.call_list;
+}
+
 ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& call,
                                     const PathSnapshot& path, bool requests_feedback,
                                     DatagramBuffer& buffer, TimePoint now) {
@@ -321,8 +342,15 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& 
     payload.has_full_sequences |= call.rate.needs_full_sequence(frame.sequence);
   }
   if (payload.frames.empty()) return {};
-  if (!call.is_accepted) provider_.fill_field(DueField::kCallList, path, payload, now);
+  if (!call.is_accepted) announce_call(payload, path, now);
   provider_.stamp_payload(path.link, payload, now);
+  if (takes_fan_out(call, path)) {
+    if (!fan_out_) fan_out_ = std::make_unique<FanOutRoute>();
+    payload.requests_feedback = fan_out_->request_feedback(path, now);
+    const ByteView packet =
+        links_.get_group_sender().seal_packet(*call.member, payload, protector_, buffer);
+    if (!packet.empty()) return packet;
+  }
   const bool has_only_frames =
       payload.clock_epoch == 0 && payload.clock_report.empty() && !payload.refuses_frame_packets;
   if (path.kind == PathKind::kRelayed && allows_frame_packets_ && call.is_accepted &&
@@ -346,7 +374,6 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
       .priority = is_emergency ? Priority::kEmergency
                   : is_primary ? Priority::kVoice
                                : Priority::kCopy,
-      .realtime_number = protector_.get_next_packet_number(PacketSpace::kRealtime),
       .options = {.is_copy = has_direct_primary,
                   .is_emergency = is_emergency,
                   .allows_long_timeout = call->entry.options.deadline > kDefaultFrameDeadline},
@@ -354,19 +381,57 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
   DatagramBuffer buffer;
   if (path.kind != PathKind::kRelayed) {
     media.packet = seal_frames(packet, *call, path, media.fields.requests_report, buffer, now);
+    media.realtime_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
   } else {
     if (packet.relayed_bytes.empty()) {
-      packet.relayed_number = *media.realtime_number;
       const ByteView bytes =
           seal_frames(packet, *call, path, /*requests_feedback=*/false, buffer, now);
       packet.relayed_bytes.assign(bytes.begin(), bytes.end());
+      packet.relayed_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
     }
     media.packet = packet.relayed_bytes;
     media.realtime_number = packet.relayed_number;
   }
-  if (!send_media(path, media, now)) return false;
+  const bool is_shared = takes_fan_out(*call, path) && decode_shared_packet(media.packet) &&
+                         send_shared_packet(path, media, *call, is_primary, now);
+  if (!is_shared && !send_media(path, media, now)) return false;
   packet.paths.push_back(path.id);
   return true;
+}
+
+bool PacketBuilder::takes_fan_out(const CallState& call, const PathSnapshot& path) const {
+  // A fan-out request cannot ask for the long timeout, and gateways do not forward it.
+  return call.member && call.member->prefers_fan_out && call.member->cipher &&
+         path.kind == PathKind::kRelayed && !is_virtual_link(path.link) &&
+         path.base_delay < kUnansweredMediaLimit / 2;
+}
+
+bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& media,
+                                       const CallState& call, bool is_primary, TimePoint now) {
+  GroupSender& group = links_.get_group_sender();
+  const ServerId relay = std::get<ServerId>(path.far_end);
+  const std::optional<ServerId> copying_relay = group.select_relay(path.link, relay, now);
+  if (!copying_relay) return false;
+  const std::optional<bool> needs_recent_proof =
+      paths_.record_shared_packet(path.id, media.realtime_number.value(), now);
+  if (!needs_recent_proof) return false;
+  const auto doubt = is_primary ? fan_out_->poll_doubt(now) : FanOutRoute::Doubt::kNone;
+  if (doubt != FanOutRoute::Doubt::kNone) group.request_probe(path.link, relay);
+  if (doubt == FanOutRoute::Doubt::kPath && !path.is_congested) mark_probe(path.id, now);
+  const bool is_avoided = fan_out_->avoids_relay(*copying_relay, now);
+  const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
+  // A request per relay would lengthen a queue.
+  const ServerId first_relay =
+      (is_avoided || lacks_slack) && !path.is_congested ? relay : *copying_relay;
+  if (is_primary) fan_out_->record_packet(path, first_relay, now);
+  group.add_packet(
+      media.packet,
+      {path.link, peer_, relay, first_relay, *needs_recent_proof, is_primary, is_avoided}, now);
+  return true;
+}
+
+void PacketBuilder::handle_feedback(const RealtimePayload& payload, TimePoint now) {
+  if (fan_out_) fan_out_->handle_feedback(payload, now);
 }
 
 bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,

@@ -2,8 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <vector>
 
+#include "call_core_v2/fan_out_route.h"
 #include "call_core_v2/path_set.h"
 
 namespace roamlink::v2 {
@@ -13,7 +15,8 @@ enum class DueField : std::uint8_t {
   kFeedback,
   kAcknowledgement,
   kChallenge,
-  kChallengeRequest,
+  kPathCheck,      ///< What `PathSet::get_due_checks` lists for the path, if it still does.
+  kLivenessCheck,  ///< A challenge and the unacknowledged state, unless the peer has answered.
   kCallList,
   kCandidates,  ///< The last value.
 };
@@ -59,8 +62,8 @@ class PacketBuilder final : public PacketSource {
   void mark_probe(PathId path, TimePoint now, Priority priority = Priority::kRecovery);
   /// Responds to the challenge of `payload`, which has just arrived.
   void mark_response(const RealtimePayload& payload, PathId path, TimePoint now);
-  /// Gives the waiting challenges that carry state at least `priority`. Returns whether any waits.
-  bool raise_challenge_priority(Priority priority);
+  /// Gives the waiting packets with `field` at least `priority`. Returns whether any waits.
+  bool raise_priority(DueField field, Priority priority);
   std::optional<Transmit> poll_transmit(LinkId link, Priority priority, DatagramBuffer& buffer,
                                         TimePoint now) override;
   void send_close(PathId path, TimePoint now);
@@ -75,6 +78,8 @@ class PacketBuilder final : public PacketSource {
   /// Sends the kept packets that can arrive within `delay`, unless they were sent on `path`. Their
   /// frames must still be in `Sessions::frames`.
   void retransmit_frames(PathId path, Duration delay, TimePoint now);
+  /// Precondition: `payload` has feedback.
+  void handle_feedback(const RealtimePayload& payload, TimePoint now);
   void drop_expired_packets(TimePoint now);
   void set_allows_frame_packets(bool is_allowed) { allows_frame_packets_ = is_allowed; }
 
@@ -135,6 +140,7 @@ class PacketBuilder final : public PacketSource {
                                                              const PathSnapshot& path,
                                                              bool is_addressed,
                                                              DatagramBuffer& buffer, TimePoint now);
+  void send_control_packet(RealtimePayload payload, const PathSnapshot& path, TimePoint now);
   /// Sets the serial of `request`.
   [[nodiscard]] std::optional<Transmit> build_forward_request(const PathSnapshot& path,
                                                               ForwardRequest request,
@@ -146,12 +152,19 @@ class PacketBuilder final : public PacketSource {
   [[nodiscard]] std::optional<Route> find_route(const PathSnapshot& path) const;
   [[nodiscard]] ByteView seal_payload(const RealtimePayload& payload, DatagramBuffer& buffer,
                                       TimePoint now);
+  /// Adds the call list to the frames of `payload`, or sends it before them if it does not fit.
+  void announce_call(RealtimePayload& payload, const PathSnapshot& path, TimePoint now);
   [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, const CallState& call,
                                      const PathSnapshot& path, bool requests_feedback,
                                      DatagramBuffer& buffer, TimePoint now);
   /// `primary` is null for a retransmission.
   bool send_voice_packet(VoicePacket& packet, const PathSnapshot& path, const PathSnapshot* primary,
                          TimePoint now);
+  /// Returns whether a packet of `call` for the relayed `path` can go in a fan-out request.
+  [[nodiscard]] bool takes_fan_out(const CallState& call, const PathSnapshot& path) const;
+  /// Returns false if the link has no copying relay.
+  bool send_shared_packet(const PathSnapshot& path, const Media& media, const CallState& call,
+                          bool is_primary, TimePoint now);
   bool send_media(const PathSnapshot& path, const Media& media, TimePoint now);
 
   const CoreContext& context_;
@@ -165,6 +178,7 @@ class PacketBuilder final : public PacketSource {
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
   std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
+  std::unique_ptr<FanOutRoute> fan_out_;    ///< Null until the first shared packet.
   bool allows_frame_packets_ = false;
 };
 

@@ -14,8 +14,6 @@ constexpr Duration kDefaultPoolDelay = 28ms;
 // Above UDP: a short flow packet, and a full packet with one frame.
 constexpr std::size_t kRelayedHeaderSize = 28;
 constexpr std::size_t kDirectHeaderSize = 30;
-// The time that the far end may take to answer.
-constexpr Duration kAnswerMargin = 4ms;
 // A response may also wait for the peer's egress.
 constexpr Duration kResponseMargin = 20ms;
 // A direct path is offered only if feedback can arrive in time for this much of its media.
@@ -83,6 +81,11 @@ bool PathMetrics::is_link_congested(LinkId link) const {
 }
 
 PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
+  if (path.is_relayed()) {
+    const PathState probed_state =
+        links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now);
+    if (probed_state >= PathState::kSuspect) return std::max(probed_state, path.state);
+  }
   if (path.is_in_doubt()) return path.state;
   // A link is down if no relay answers on it, which says nothing about a path with a lease.
   const LinkSnapshot* link = links_.find_snapshot(path.link);
@@ -94,14 +97,21 @@ PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
   return is_affected ? PathState::kSuspect : path.state;
 }
 
-TimePoint PathMetrics::get_media_end_time(const Path& path) const {
-  const std::optional<MediaLedger::Destination> destination = path.find_destination();
-  return std::min({path.lease_time + kLeaseDuration, path.unanswered.get_end_time(path.base_rtt),
-                   destination ? ledger_.get_end_time(*destination, path.base_rtt) : kNever});
+bool PathMetrics::may_send_media(const Path& path, TimePoint now) const {
+  return path.is_relayed() || context_.defects.skips_leases ||
+         (path.has_lease(now) && now < path.unanswered.get_end_time(path.base_rtt));
 }
 
-bool PathMetrics::may_send_media(const Path& path, TimePoint now) const {
-  return path.is_relayed() || now < get_media_end_time(path) || context_.defects.skips_leases;
+bool PathMetrics::is_ready(const Path& path, TimePoint now) const {
+  const bool awaits_answer = path.has_unanswered_media() || path.check_time > path.lease_time;
+  if (awaits_answer || path.unanswered.is_empty()) return may_send_media(path, now);
+  return may_send_media(path, now + path.base_rtt + kMinMediaDuration);
+}
+
+Duration PathMetrics::get_uplink_delay(const Path& path) const {
+  const LinkSnapshot* link = links_.find_snapshot(path.link);
+  return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+         (link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold);
 }
 
 const LinkCandidates* PathMetrics::find_listener_link(ServerId relay) const {
@@ -216,11 +226,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (snapshot.state == PathState::kSuspect && path.suspect_time == kNever)
     snapshot.suspect_time = now;
 
-  // A path that carries no media must leave time for its first feedback.
-  const Duration lead = path.unanswered.is_empty() && path.base_rtt <= kMaxVoiceRtt
-                            ? path.base_rtt + kMinMediaDuration
-                            : Duration{};
-  snapshot.may_send_media = may_send_media(path, now + lead);
+  snapshot.may_send_media = is_ready(path, now);
 
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);
@@ -245,18 +251,12 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
 }
 
 Duration PathMetrics::get_request_timeout(const Path& path, TimePoint now) const {
-  Duration link_delay{};
-  if (const LinkSnapshot* link = links_.find_snapshot(path.link)) {
-    link_delay = link->uplink.queue_delay + link->uplink.threshold + link->downlink.queue_delay +
-                 link->downlink.threshold;
-  }
-  if (path.is_relayed())
-    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) + link_delay +
-           kAnswerMargin;
+  if (path.is_relayed()) return links_.get_report_timeout(path.link, path.get_relay());
   // Only the latest RTT shows a queue on the way back from the peer.
   const LinkLimit limit = get_path_limit(path, now);
   const Duration extra_delay = std::max(limit.queue_delay, path.latest_rtt - path.base_rtt);
-  return path.base_rtt + std::max(link_delay, extra_delay + 2 * limit.threshold) + kAnswerMargin;
+  return path.base_rtt + std::max(links_.get_answer_delay(path.link),
+                                  extra_delay + 2 * limit.threshold + kAnswerMargin);
 }
 
 Duration PathMetrics::get_challenge_timeout(const Path& path) const {

@@ -50,6 +50,8 @@ class PathSet final : public FlowObserver {
   void add_hint(const SocketAddress& address, std::optional<LinkId> link);
   /// `min_deadline` is the shortest deadline of the connection's calls, or zero without any.
   void set_activity(Activity activity, Duration min_deadline, TimePoint now);
+  /// A connection whose frames take fan-outs checks direct Internet paths only as upkeep.
+  void set_prefers_fan_out(bool prefers_fan_out) { demand_.prefers_fan_out = prefers_fan_out; }
   /// Names the path that carries the frames, whose lease is then renewed and whose link measured.
   void set_primary(std::optional<PathId> path);
   /// Applies a change of the local links, the candidate set or the pool map.
@@ -88,6 +90,10 @@ class PathSet final : public FlowObserver {
   /// A flow packet's hop time must be that of `now`.
   void record_packet(PathId path, std::optional<std::uint64_t> realtime_number, bool has_media,
                      bool requests_report, TimePoint now);
+  /// In place of `prepare_flow` and `record_packet`, for a packet in a fan-out request. Returns
+  /// whether it needs a recent proof, which is the fan-out's handover; or nothing if that fails.
+  [[nodiscard]] std::optional<bool> record_shared_packet(PathId path, std::uint64_t number,
+                                                         TimePoint now);
   /// Returns the send time of a logged realtime packet, for `PeerClock::record_outbound`.
   [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
   /// Valid after `advance`. A check stays due until its packet is recorded or its challenge
@@ -124,6 +130,7 @@ class PathSet final : public FlowObserver {
 
   void handle_response(const ChallengeResponse& response, TimePoint now);
   void handle_feedback(const RealtimePayload& payload, TimePoint now);
+  void clear_media(const SocketAddress& address, TimePoint send_time);
   /// Records that the packet of `send_time` on the direct `path` has reached the peer.
   void record_delivery(Path& path, TimePoint send_time, TimePoint now);
   void record_direct_arrival(Path& path, const PacketLog::Entry& entry, std::uint32_t timestamp,

@@ -119,7 +119,7 @@ class PathSelection {
   [[nodiscard]] Preference get_preference(const PathSnapshot& path) const {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
-      const bool is_costly = path.is_congested && has_relayed_slack_;
+      const bool is_costly = (path.is_congested || needs_.prefers_fan_out) && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -210,7 +210,9 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
     for (const PathSnapshot& path : paths) {
-      if (&path != primary && path.kind == PathKind::kRelayed && !is_suspect(path))
+      // The relays of a group's listeners are probed once for all of them.
+      if (!needs.prefers_fan_out && &path != primary && path.kind == PathKind::kRelayed &&
+          !is_suspect(path))
         plan.probes.push_back(path.id);
     }
   }
@@ -227,6 +229,9 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
+  // A fan-out request has 24 bytes for each listener.
+  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed)
+    count = std::max<std::uint8_t>(count, 2);
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
   const float size =
       primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);
@@ -252,7 +257,10 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   const TimePoint due_time =
       std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
                oldest.submit_time + needs.deadline - primary.base_delay - kPackingReserve);
-  const bool is_complete = waiting.size() >= frame_count;
+  // All listeners of a group end their packets with the same frames, so that they can share them.
+  const bool ends_group_packet =
+      needs.prefers_fan_out && (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;
+  const bool is_complete = waiting.size() >= frame_count || ends_group_packet;
   if (!is_complete && !newest.ends_talkspurt && now < due_time)
     return {.action = FramePlan::Action::kWait, .send_time = due_time};
 
