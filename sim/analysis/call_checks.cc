@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -85,17 +86,19 @@ class CallChecker {
     });
   }
 
-  /// Returns whether the stream talked throughout `interval`, and none of those frames took less
-  /// than `min_delay`. That shows a queue, which a silence does not.
+  /// Returns whether the stream talked throughout `interval`, and its fastest frame arrived after
+  /// at least `min_delay`. That shows a queue, which neither a silence nor a loss of all frames
+  /// does.
   [[nodiscard]] bool has_frame_delay(const Interval& interval, Duration min_delay) const {
     const std::size_t first_frame = history_.find_frame(interval.start);
     const std::size_t end_frame = history_.find_frame(interval.end);
+    auto frames = history_.get_deliveries() | std::views::filter([&](const DeliveredFrame& frame) {
+                    return frame.index >= first_frame && frame.index < end_frame;
+                  });
     return std::cmp_greater_equal(end_frame - first_frame,
                                   (interval.end - interval.start) / kFrameInterval) &&
-           std::ranges::none_of(history_.get_deliveries(), [&](const DeliveredFrame& frame) {
-             return frame.index >= first_frame && frame.index < end_frame &&
-                    frame.delay < min_delay;
-           });
+           !frames.empty() &&
+           std::ranges::min(frames, {}, &DeliveredFrame::delay).delay >= min_delay;
   }
 
   /// A new connection id on the wire shows a new handshake.

@@ -2,8 +2,6 @@
 
 import json
 import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -13,9 +11,8 @@ YEAR_S = 365 * 24 * 3600
 
 
 @pytest.fixture
-def run_operator(run_roamlink, monkeypatch, tmp_path):
-    library, source = tmp_path / "preload.so", Path(__file__).with_name("shifted_clock.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+def run_operator(run_roamlink, monkeypatch, build_directory):
+    library = build_directory / "tests" / "libshifted_clock.so"
 
     def run_command(directory, *arguments, clock_shift_s=0, **options):
         with monkeypatch.context() as patch:

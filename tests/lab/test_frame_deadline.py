@@ -1,11 +1,13 @@
 """No frame is delivered after its deadline, and a queue in one direction silences no other."""
 
+import os
 import time
 from dataclasses import replace
 
 import pytest
 
 from lab import LTE, WIFI, WIRED, Direction, Fleet, LinkProfile, Nat
+from lab.sandbox import BUILD_DIRECTORY
 from tests.known_issues.calls_support import add_agent, connect_call, start_upload
 from tests.known_issues.groups_support import start_applications
 
@@ -14,12 +16,17 @@ PROFILE = replace(LTE, delay_ms=30)
 
 
 def reboot_servers(fleet):
-    """Restart each server with another monotonic clock."""
-    for server in fleet.servers:
-        server.process.kill()
-        server.clock_offset_s += 20
-        server.start()
-        time.sleep(2)
+    """Restart each server with all its clocks, and so its timestamps, 20 s ahead."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "tests" / "libshifted_clock.so"))
+        patch.setenv("CLOCK_SHIFT_S", "20")
+        sanitizer_options = os.environ.get("ASAN_OPTIONS", "")
+        patch.setenv("ASAN_OPTIONS", f"{sanitizer_options}:verify_asan_link_order=0")
+        for server in fleet.servers:
+            server.process.kill()
+            server.clock_offset_s += 20
+            server.start()
+            time.sleep(2)
 
 
 def start_asymmetric_call(lab, fleet, uplink_delay_ms, reference_error_s=0):

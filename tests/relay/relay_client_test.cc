@@ -203,10 +203,10 @@ class RelayClientTest : public ::testing::Test {
 
 TEST_F(RelayClientTest, AsymmetryCoversEveryRelay) {
   add_link();
-  run_for(1s);
+  run_for(10min);  // The bound includes the drift of both clocks, which this measures.
   extra_uplink_delays_[ServerId{1}] = 40ms;
   run_for(5s);
-  EXPECT_NEAR(get_reachability().asymmetry.max_uplink_excess.count(), 40, 3);
+  EXPECT_NEAR(get_reachability().asymmetry.max_uplink_excess.count(), 40, 1);
   EXPECT_EQ(get_reachability().asymmetry.max_downlink_excess.count(), 0);
 }
 

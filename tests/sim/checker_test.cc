@@ -271,11 +271,15 @@ TEST(CheckerTest, P2ExemptsALaterFrameOnlyWhileAnEqualRiseOfTheDelayMasksAHidden
   EXPECT_EQ(count_late_frames("start_s=8", 150ms), 1U) << "the delay rose later";
   EXPECT_EQ(count_late_frames("start_s=6, duration_s=5", 150ms), 1U) << "the delay fell again";
 
-  // Frames that do not arrive show a queue.
-  deliveries.erase(deliveries.begin() + 100, deliveries.end() - 1);
-  EXPECT_EQ(count_late_frames("start_s=30", 150ms), 0U);
-  // A silence shows none.
+  // Slow frames show a queue.
   auto& submit_times = run.record.call_ends[0].submit_times;
+  for (DeliveredFrame& frame : deliveries) {
+    if (submit_times[frame.index] >= 6s) frame.delay = 200ms;
+  }
+  EXPECT_EQ(count_late_frames("start_s=30", 150ms), 0U);
+  // Frames that do not arrive show none, and neither does a silence.
+  deliveries.erase(deliveries.begin() + 100, deliveries.end() - 1);
+  EXPECT_EQ(count_late_frames("start_s=30", 150ms), 1U);
   submit_times.erase(submit_times.begin() + 100, submit_times.begin() + deliveries.back().index);
   deliveries.back().index = 100;
   EXPECT_EQ(count_late_frames("start_s=30", 150ms), 1U);
