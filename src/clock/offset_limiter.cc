@@ -8,6 +8,8 @@ namespace {
 
 // A base delay may include a queue, so it never counts for more than meets the default deadline.
 constexpr Duration kMaxAssumedAge = kUsualRtt / 2;
+// A suspicion can silence a call, so it rests on no longer base delay than that of two usual links.
+constexpr Duration kMaxSuspiciousAge = 2 * kUsualLinkDelay;
 
 }  // namespace
 
@@ -30,21 +32,26 @@ void OffsetLimiter::check_fastest_packet(Duration expiry_offset) {
   const Route& route = routes_.front();
   // A new route may be faster by any delay.
   const Duration min_age = route.base_delay ? find_lowest_base_delay().value_or(0ms) : 0ms;
-  if (route.upper_bound && *route.upper_bound - expiry_offset < std::min(min_age, kMaxAssumedAge))
+  if (route.upper_bound &&
+      *route.upper_bound - expiry_offset < std::min(min_age, kMaxSuspiciousAge))
     suspicion_ = Suspicion{.start_time = route.packet_time};
 }
 
-void OffsetLimiter::add_round_trip(const OffsetRange& bounds, Duration base_delay, bool is_mixed,
-                                   TimePoint send_time) {
+void OffsetLimiter::add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline) {
   assert(!routes_.empty());
   Route& route = routes_.front();
   route.has_round_trip = true;
-  if (!is_mixed) {
-    route.base_delay = base_delay;
-    // An earlier packet that beats this round trip's lower bound took a route that has changed.
-    route.upper_bound =
-        std::max(route.upper_bound.value_or(bounds.upper), bounds.lower + 2 * base_delay);
-  }
+  if (baseline.is_mixed) return;
+  // A first round trip in a queue must not make the packets before it seem too fast.
+  if (!route.base_delay || !route.upper_bound) route.upper_bound = bounds.upper;
+  route.base_delay = std::min({route.base_delay.value_or(Duration::max()), baseline.max_base_delay,
+                               bounds.get_width() / 2});
+  // An earlier packet that beats this round trip's lower bound took a route that has changed.
+  route.upper_bound = std::max(*route.upper_bound, bounds.lower + 2 * *route.base_delay);
+}
+
+void OffsetLimiter::add_lower_bound(const OffsetRange& bounds, Duration base_delay,
+                                    TimePoint send_time) {
   if (!suspicion_ || send_time < suspicion_->start_time) return;
   const Duration outbound_delay = std::min(bounds.get_width() / 2, base_delay) - kAsymmetryMargin;
   const Duration offset = bounds.lower + std::max(outbound_delay, {});
@@ -80,9 +87,9 @@ Duration OffsetLimiter::apply_route_limit(Duration expiry_offset, bool is_in_dou
   const std::optional<Duration> delay =
       route.has_round_trip ? route.base_delay : find_lowest_base_delay();
   if (!delay || !route.upper_bound) return expiry_offset;
-  // While the margin covers the difference, it is likelier jitter, and a limit would lose frames.
-  if (!is_in_doubt && *route.upper_bound - expiry_offset >= std::min(*delay, kMaxAssumedAge))
-    return expiry_offset;
+  // Jitter and an overstated base delay explain a small difference, and a limit costs frames.
+  const Duration age = *route.upper_bound - expiry_offset;
+  if (!is_in_doubt && age + kDelayJitter >= std::min(*delay, kMaxAssumedAge)) return expiry_offset;
   const Duration min_age = std::min(*delay + std::min(*delay, kAsymmetryMargin), kMaxAssumedAge);
   return std::min(expiry_offset, *route.upper_bound - min_age);
 }

@@ -21,10 +21,11 @@ class OffsetLimiter {
   /// Follows `add_packet` for a packet that was faster than all before it. Suspects a step if,
   /// under `expiry_offset`, it beat the base delay of every route.
   void check_fastest_packet(Duration expiry_offset);
-  /// Follows `add_packet` for the answer to a request of `send_time`. `base_delay` is that of the
-  /// round trip's route, and applies to the answer's route unless `is_mixed`.
-  void add_round_trip(const OffsetRange& bounds, Duration base_delay, bool is_mixed,
-                      TimePoint send_time);
+  /// Follows `add_packet` for an answer, and measures the base delay of its route.
+  void add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline);
+  /// Weighs a round trip against a suspected step. Its request left at `send_time`, over a route
+  /// with `base_delay`.
+  void add_lower_bound(const OffsetRange& bounds, Duration base_delay, TimePoint send_time);
   /// Keeps the routes' base delays, which a step of either clock does not change.
   void discard_bounds();
 

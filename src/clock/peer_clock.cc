@@ -101,7 +101,8 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
     limiter_.discard_bounds();
     record_step();
   }
-  limiter_.add_round_trip({lower, upper}, result.base_delay, baseline.is_mixed, send_time);
+  limiter_.add_round_trip({lower, upper}, baseline);
+  limiter_.add_lower_bound({lower, upper}, result.base_delay, send_time);
   if (std::exchange(round_trip_time_, arrival_time_) != arrival_time_ &&
       round_trip_count_ < kInitialRoundTripCount) {
     ++round_trip_count_;
