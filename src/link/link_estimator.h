@@ -11,6 +11,8 @@ namespace roamlink {
 
 /// The level of the deepest shortage.
 inline constexpr float kMinLevel = -0.25F;
+/// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
+inline constexpr Duration kContentionMemory = 60s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
@@ -24,9 +26,13 @@ struct LinkLimit {
   float loss_ratio = 0;
   bool is_lossy = false;  ///< See `LossMeter::is_lossy`.
   bool is_congested = false;
+  /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably
+  /// compete for it.
+  bool is_contended = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
+  Duration voice_duration{};  ///< For which the link has been measured with voice, in total.
 };
 
 /// Removes the clock offset and the base delay from the transit times to or from one far end.
@@ -67,6 +73,11 @@ class LinkEstimator {
   /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
+  /// Returns the level at which voice starts after a silence.
+  [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) ? 0 : 1; }
+  [[nodiscard]] bool is_contended(TimePoint now) const {
+    return now - contention_time_ < kContentionMemory;
+  }
   [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
   QueueFilter queue_;
@@ -76,8 +87,10 @@ class LinkEstimator {
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
-  TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
+  TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packet or move.
+  TimePoint spike_time_ = kDistantPast;       ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
+  Duration voice_duration_{};
   /// When the link was last uncongested, or the level clearly above 0.
   TimePoint headroom_time_ = kDistantPast;
 };
