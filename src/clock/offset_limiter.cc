@@ -41,6 +41,10 @@ void OffsetLimiter::add_round_trip(const OffsetRange& bounds, const RouteBaselin
   assert(!routes_.empty());
   Route& route = routes_.front();
   route.has_round_trip = true;
+  // A route that never carries an answer may stand for several, so its fastest packet expires.
+  for (Route& other : routes_) {
+    if (!other.has_round_trip) other.upper_bound.reset();
+  }
   if (baseline.is_mixed) return;
   // A first round trip in a queue must not make the packets before it seem too fast.
   if (!route.base_delay || !route.upper_bound) route.upper_bound = bounds.upper;

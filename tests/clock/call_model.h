@@ -66,7 +66,7 @@ struct FrameCounts {
 };
 
 /// A speaker, a silent listener and their home servers, on the true clock. Each packet has up to
-/// 4 ms of jitter. The listener has a round trip every 4 s, and whenever its clock asks for one.
+/// 4 ms of jitter. The listener has regular round trips, and one whenever its clock asks.
 class CallModel {
  public:
   static constexpr Duration kDeadline = 110ms;
@@ -117,6 +117,10 @@ class CallModel {
   bool is_direct = false;
   Duration core_delay{};  ///< Of the call in each direction. No round trip to a server has it.
   bool is_pool_reachable = true;
+  Duration round_trip_interval = 4s;
+  /// If set, frames have their submit time as their timestamp, wait for up to this long, and take a
+  /// route that no answer takes.
+  std::optional<Duration> max_frame_wait;
   /// Added to the clocks of the speaker's three servers, and then the listener's.
   std::array<Duration, 6> server_errors{};
 
@@ -185,17 +189,22 @@ class CallModel {
   void receive_frame(FrameCounts& counts) {
     PeerClock& clock = peer_clock_.value();
     const TimePoint now = listener.read_clock(time_);
-    const Duration delay = draw_delay(speaker, listener);
-    const Duration rtt = delay + draw_delay(listener, speaker);
-    const TimePoint speaker_time = speaker.read_clock(time_ - delay);
-    const PeerTime send_time = clock.record_inbound(
-        PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now, get_baseline().route);
     // A new path is challenged.
-    if (const std::uint64_t route = get_baseline().route; std::exchange(route_, route) != route)
-      request_time_ = std::min(request_time_, time_);
-    const bool has_answer = time_ >= std::min(request_time_ + rtt, round_trip_time_ + 4s);
-    const std::uint32_t revision = speaker.clock.get_revision();
-    if (std::exchange(revision_, revision) != revision || (has_answer && clock.needs_report(now))) {
+    const std::uint64_t route = get_baseline().route;
+    if (std::exchange(route_, route) != route) request_time_ = std::min(request_time_, time_);
+    Duration delay = draw_delay(speaker, listener);
+    const Duration rtt = delay + draw_delay(listener, speaker);
+    const bool has_answer =
+        time_ >= std::min(request_time_ + rtt, round_trip_time_ + round_trip_interval);
+    const bool has_new_report =
+        std::exchange(revision_, speaker.clock.get_revision()) != speaker.clock.get_revision();
+    const bool is_bare_frame = max_frame_wait && !has_answer && !has_new_report;
+    if (is_bare_frame) delay += *max_frame_wait * static_cast<int>(random_() % 101) / 100;
+    const TimePoint speaker_time = speaker.read_clock(time_ - delay);
+    const PeerTime send_time =
+        clock.record_inbound(PeerClock::make_timestamp(speaker_time) % (1 << kTimestampBits), now,
+                             is_bare_frame ? UINT64_MAX : route);
+    if (has_new_report || (has_answer && clock.needs_report(now))) {
       Bytes bytes(estimate_clock_report_size(kMaxClockReadingCount));
       ByteWriter writer(bytes);
       encode_clock_report(speaker.clock.make_report(kListenerServers, speaker_time), writer);

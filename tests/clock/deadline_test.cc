@@ -227,6 +227,39 @@ TEST_P(DeadlineTest, HiddenStepAtAChangeOfLinksMakesNoFrameLate) {
   }
 }
 
+/// Returns a model in a call whose frames carry their submit times, with a round trip every 6 s.
+std::unique_ptr<CallModel> make_sparse_call(PoolKind pool_kind, std::int64_t drift_ppm = 0) {
+  auto model = make_idle_model(pool_kind, 30ms, drift_ppm);
+  model->round_trip_interval = 6s;
+  model->max_frame_wait = 20ms;
+  model->run_call(5s);
+  return model;
+}
+
+TEST_P(DeadlineTest, SubmitTimesAndRareRoundTripsCostNoFrameAndMakeNoneLate) {
+  for (const std::int64_t drift_ppm : kDriftsPpm) {
+    const auto model = make_sparse_call(GetParam(), drift_ppm);
+    for (const Duration link_delay : {30ms, 2ms, 30ms}) {
+      model->speaker.replace_link(link_delay);
+      const FrameCounts counts = model->run_call(10min);
+      EXPECT_EQ(counts.dropped_count, 0) << drift_ppm << " " << link_delay / 1ms;
+      EXPECT_LE(counts.round_trip_count, 110) << drift_ppm;  // 100 need no request.
+    }
+    expect_no_late_frame(*model, 10min);
+  }
+}
+
+TEST_P(DeadlineTest, RecoversFromAHiddenStepWithSubmitTimesAndRareRoundTrips) {
+  for (const Duration step : {-5000ms, -150ms, -60ms, -25ms, 25ms, 60ms, 150ms, 5000ms}) {
+    SCOPED_TRACE(testing::Message() << step / 1ms << " ms");
+    const auto model = make_sparse_call(GetParam());
+    model->speaker.offset += step;
+    model->run_call(1s);
+    EXPECT_EQ(model->run_call(1s).dropped_count, 0);
+    expect_no_late_frame(*model, 12s);
+  }
+}
+
 TEST_P(DeadlineTest, SuspendCostsOneRoundTrip) {
   for (const bool is_listener : {false, true}) {
     const auto model = make_idle_model(GetParam(), 38ms);

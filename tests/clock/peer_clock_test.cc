@@ -183,6 +183,59 @@ TEST(PeerClockTest, FindsAStepThatExceedsTheRiseOfTheDelay) {
   }
 }
 
+/// Returns a connection with one round trip of 130 ms, which confirms no route.
+std::unique_ptr<ClockPair> make_measured_pair() {
+  auto pair = std::make_unique<ClockPair>();
+  pair->exchange_packets(65ms, 65ms, {.max_base_delay = 65ms});
+  return pair;
+}
+
+TEST(PeerClockTest, StepThatContradictsNoRoundTripMakesNoFrameLateBehindAnOutboundQueue) {
+  for (Duration step = 20ms; step < 130ms; step += 10ms) {
+    const auto pair = make_measured_pair();
+    pair->offset += step;
+    for (int round = 0; round < 5; ++round, pair->now += 1s) {
+      EXPECT_GE(pair->measure_max_age(65ms), 65ms) << step / 1ms << " " << round;
+      pair->exchange_packets(400ms, 65ms, {.max_base_delay = 65ms});
+    }
+    pair->exchange_packets(65ms, 65ms, {.max_base_delay = 65ms});
+    EXPECT_LE(pair->measure_max_age(65ms), 90ms) << step / 1ms;
+  }
+}
+
+TEST(PeerClockTest, StepThatARiseOfTheDelayPartlyHidesMakesNoFrameLate) {
+  const auto pair = make_measured_pair();
+  pair->offset += 120ms;
+  EXPECT_GE(pair->measure_max_age(135ms), 135ms);
+  EXPECT_TRUE(pair->clock.needs_round_trip(10ms));
+  pair->exchange_packets(65ms, 135ms, {.max_base_delay = 65ms});
+  EXPECT_GE(pair->measure_max_age(135ms), 135ms);
+}
+
+TEST(PeerClockTest, StepAtAChangeOfRoutesMakesNoFrameLateBeforeTheFirstRoundTrip) {
+  const auto pair = make_measured_pair();
+  pair->offset += 45ms;
+  pair->inbound_route = 7;
+  EXPECT_GE(pair->measure_max_age(65ms), 65ms);
+  EXPECT_TRUE(pair->clock.is_bounded());
+}
+
+TEST(PeerClockTest, FastPacketOfARouteWithoutAnswersCostsFramesOnlyUntilARoundTrip) {
+  const auto pair = make_measured_pair();
+  pair->inbound_route = 7;
+  pair->receive_packet(10ms);
+  pair->exchange_packets(65ms, 65ms, {.max_base_delay = 65ms});
+  pair->inbound_route = 7;
+  EXPECT_LE(pair->measure_max_age(65ms), 110ms);
+}
+
+TEST(PeerClockTest, ShortReportedQueueGivesNoDirectionToALongerOne) {
+  ClockPair pair;
+  pair.exchange_packets(
+      61ms, 98ms, {.max_base_delay = 72ms, .may_be_shorter = false, .max_outbound_excess = 13ms});
+  EXPECT_GE(pair.measure_max_age(98ms), 98ms);
+}
+
 TEST(PeerClockTest, IgnoresAReportWhoseAgeIncludesAStep) {
   ClockPair pair;
   pair.exchange_packets(60ms, 60ms);
