@@ -57,6 +57,8 @@ void OffsetLimiter::add_round_trip(const OffsetRange& bounds, const RouteBaselin
 void OffsetLimiter::add_lower_bound(const OffsetRange& bounds, Duration base_delay,
                                     TimePoint send_time) {
   if (!suspicion_ || send_time < suspicion_->start_time) return;
+  // The estimate may have taken the step for a shorter base delay.
+  base_delay = std::max(base_delay, routes_.front().base_delay.value_or(0ms));
   const Duration outbound_delay = std::min(bounds.get_width() / 2, base_delay) - kAsymmetryMargin;
   const Duration offset = bounds.lower + std::max(outbound_delay, {});
   suspicion_->max_offset = std::max(suspicion_->max_offset.value_or(offset), offset);

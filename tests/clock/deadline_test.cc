@@ -232,7 +232,7 @@ std::unique_ptr<CallModel> make_sparse_call(PoolKind pool_kind, std::int64_t dri
   auto model = make_idle_model(pool_kind, 30ms, drift_ppm);
   model->round_trip_interval = 6s;
   model->max_frame_wait = 20ms;
-  model->run_call(5s);
+  model->run_call(13s);
   return model;
 }
 
