@@ -90,9 +90,13 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   const Duration lower = send_time.time_since_epoch() - arrival_time.since_origin - kTimestampTick;
   if (lower > upper) return std::nullopt;
   if (distrusts_servers_ && confirms_server_offset({lower, upper})) {
-    distrusts_servers_ = false;
     const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
-    needs_restart_ |= measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
+    const bool has_conflict =
+        measured && !measured->likely.overlaps(server_offset_->likely + kTolerance);
+    // A queue can make a slower round trip agree with servers that have missed a step.
+    distrusts_servers_ = has_conflict && measured->likely.upper < server_offset_->likely.lower &&
+                         upper - lower > measured->proven.get_width() + kTolerance.get_width();
+    needs_restart_ |= has_conflict && !distrusts_servers_;
   }
   if (std::exchange(needs_restart_, false)) discard_bounds();
   const OffsetFilter::Result result = filter_.add_round_trip(
