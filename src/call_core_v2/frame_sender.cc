@@ -14,6 +14,8 @@ constexpr std::size_t kTypicalMinFrameSize = 20;
 constexpr std::size_t kTypicalMaxFrameSize = 80;
 // A listener of relayed frames reports once a second.
 constexpr Duration kMaxFeedbackAge = 2500ms;
+// Frames do not move between direct paths for their delay alone more often than this.
+constexpr Duration kMinMoveInterval = 60s;
 // Hop headers announce the next packet in these units. The cadence is measured to about a tenth.
 constexpr Duration kIntervalUnit = 20ms;
 constexpr Duration kCadenceTolerance = kIntervalUnit / 10;
@@ -60,11 +62,20 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   const std::optional<PathSnapshot> primary = find_primary(now);
   call.rate.report_bitrate(context, get_share(primary, now));
   Stream& stream = get_stream(call.id);
-  if (primary && std::exchange(stream.link, primary->link) != primary->link)
-    stream.admission.end_refusal();
-  const float level = primary && tuning_.refuses_talkspurts ? primary->level : 0;
-  if (!stream.admission.admit_frame(level, context.options.priority, context.random, now))
-    return false;
+  float level = 0;
+  bool tolerates_queue = false;
+  if (primary && tuning_.refuses_talkspurts) {
+    const std::pair conditions(primary->link, context.options.deadline);
+    if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
+    // Few devices share a LAN or mesh, so a call yields there only if its frames would be late.
+    tolerates_queue =
+        primary->kind == PathKind::kLocal && context.options.priority != CallPriority::kLow &&
+        primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
+    level = primary->level;
+  }
+  const CallPriority priority =
+      tolerates_queue ? CallPriority::kEmergency : context.options.priority;
+  if (!stream.admission.admit_frame(level, priority, context.random, now)) return false;
   call.rate.end_refusal();
   return true;
 }
@@ -87,7 +98,10 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   for (const CallState& call : sessions_.calls.get_calls()) {
     needs.deadline = std::min(needs.deadline, call.entry.options.deadline);
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
+    needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
+  needs.has_moved = now - move_time_ < kMinMoveInterval;
+  needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
@@ -113,6 +127,11 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   const Feedback& feedback = *payload.feedback;
   reported_margin_ = feedback.deadline_margin;
   if (feedback.packing_slack) {
+    // One report may be of one delayed packet.
+    if (feedback.packing_slack == Duration{} && reported_slack_ == Duration{}) {
+      const std::optional<PathSnapshot> primary = find_primary(now);
+      if (primary && !primary->is_congested) late_time_ = now;
+    }
     reported_slack_ = feedback.packing_slack;
     feedback_time_ = now;
   }
@@ -123,12 +142,11 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   }
 }
 
-void FrameSender::send_frames(Duration peer_margin, bool ignores_packing, TimePoint now) {
-  expected_margin_ = peer_margin;
+void FrameSender::send_frames(bool ignores_packing, TimePoint now) {
   send_time_ = kNever;
-  sessions_.frames.drop_expired_frames(sessions_.calls, now);
-  update_plan(now);
   if (sessions_.frames.get_frames().empty()) return;
+  sessions_.frames.drop_expired_frames(sessions_.calls, now);
+  if (std::ranges::all_of(sessions_.frames.get_frames(), &PendingFrame::is_scheduled)) return;
   if (const std::optional<PathSnapshot> primary = find_primary(now)) {
     for (CallState& call : sessions_.calls.get_calls())
       send_call_frames(call, *primary, ignores_packing, now);
@@ -136,11 +154,21 @@ void FrameSender::send_frames(Duration peer_margin, bool ignores_packing, TimePo
   for (PendingFrame& frame : sessions_.frames.get_frames()) frame.is_new = false;
 }
 
-void FrameSender::update_plan(TimePoint now) {
+void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint now) {
+  paths_.set_primary(plan_.primary);
+  if (!previous || !plan_.primary || sessions_.frames.get_frames().empty()) return;
+  const std::optional<PathSnapshot> path = paths_.find_snapshot(*previous, now);
+  if (path && path->kind == PathKind::kRelayed) return;
+  move_time_ = now;
+  if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);
+}
+
+void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
+  expected_margin_ = peer_margin;
   const std::optional<PathId> previous = plan_.primary;
   plan_ = select_paths(paths_.get_snapshots(now), links_.get_snapshots(), get_connection_needs(now),
                        plan_, tuning_);
-  if (plan_.primary != previous) paths_.set_primary(plan_.primary);
+  if (plan_.primary != previous) handle_new_primary(previous, now);
   if (!plan_.needs_retransmission || sessions_.frames.get_frames().empty()) return;
 
   const auto retransmit = [&](PathId id) {

@@ -179,6 +179,12 @@ void PacketBuilder::send_control_packet(RealtimePayload payload, const PathSnaps
     links_.get_egress(path.link).send_datagram(*transmit, Priority::kRecovery, now);
 }
 
+void PacketBuilder::send_call_list(const PathSnapshot& path, TimePoint now) {
+  RealtimePayload payload;
+  provider_.fill_field(DueField::kCallList, path, payload, now);
+  if (!is_empty(payload)) send_control_packet(payload, path, now);
+}
+
 void PacketBuilder::send_close(PathId path, TimePoint now) {
   if (const std::optional<PathSnapshot> snapshot = paths_.find_snapshot(path, now))
     send_control_packet({.closes_connection = true}, *snapshot, now);
@@ -320,17 +326,15 @@ std::optional<std::uint64_t> PacketBuilder::send_transfer_packet(PathId path, Pa
 
 void PacketBuilder::announce_call(RealtimePayload& payload, const PathSnapshot& path,
                                   TimePoint now) {
-  RealtimePayload announcement;
-  provider_.fill_field(DueField::kCallList, path, announcement, now);
-  if (announcement.call_list.empty()) return;
-  if (estimate_encoded_size(payload) + announcement.call_list.size() > kMinMtuPayloadSize)
-    return send_control_packet(announcement, path, now);
-  payload.call_list = announcement.call_list;
+  provider_.fill_field(DueField::kCallList, path, payload, now);
+  if (!payload.call_list.empty() && estimate_encoded_size(payload) <= kMinMtuPayloadSize) return;
+  payload.call_list = {};
+  send_call_list(path, now);
 }
 
-ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& call,
-                                    const PathSnapshot& path, bool requests_feedback,
-                                    DatagramBuffer& buffer, TimePoint now) {
+ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallback_count,
+                                    const CallState& call, const PathSnapshot& path,
+                                    bool requests_feedback, DatagramBuffer& buffer, TimePoint now) {
   RealtimePayload payload{
       .requests_feedback = requests_feedback,
       .precedes_pair = packet.next_interval > call.send_cadence.get_interval() * 3 / 2};
@@ -338,7 +342,7 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, const CallState& 
     const std::uint64_t index = frame.sequence - packet.first_sequence;
     if (frame.call != packet.call || index >= packet.frame_count) continue;
     payload.frames.push_back(
-        make_voice_frame(frame, call.entry.number, index < packet.repeated_count, now));
+        make_voice_frame(frame, call.entry.number, index < fallback_count, now));
     payload.has_full_sequences |= call.rate.needs_full_sequence(frame.sequence);
   }
   if (payload.frames.empty()) return {};
@@ -378,14 +382,19 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
                   .is_emergency = is_emergency,
                   .allows_long_timeout = call->entry.options.deadline > kDefaultFrameDeadline},
       .fields = {paths_.needs_report(path.id, is_primary, now), packet.next_interval}};
+  paths_.set_has_long_deadline(media.options.allows_long_timeout);
   DatagramBuffer buffer;
   if (path.kind != PathKind::kRelayed) {
-    media.packet = seal_frames(packet, *call, path, media.fields.requests_report, buffer, now);
+    // The copy of a frame that is likely to arrive takes the smaller encoding.
+    const bool is_fallback =
+        has_direct_primary && context_.tuning.redundancy_mode == RedundancyMode::kAdaptive;
+    media.packet = seal_frames(packet, is_fallback ? packet.frame_count : packet.repeated_count,
+                               *call, path, media.fields.requests_report, buffer, now);
     media.realtime_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
   } else {
     if (packet.relayed_bytes.empty()) {
-      const ByteView bytes =
-          seal_frames(packet, *call, path, /*requests_feedback=*/false, buffer, now);
+      const ByteView bytes = seal_frames(packet, packet.repeated_count, *call, path,
+                                         /*requests_feedback=*/false, buffer, now);
       packet.relayed_bytes.assign(bytes.begin(), bytes.end());
       packet.relayed_number = protector_.get_next_packet_number(PacketSpace::kRealtime) - 1;
     }

@@ -66,6 +66,8 @@ class PacketBuilder final : public PacketSource {
   bool raise_priority(DueField field, Priority priority);
   std::optional<Transmit> poll_transmit(LinkId link, Priority priority, DatagramBuffer& buffer,
                                         TimePoint now) override;
+  /// Sends the unacknowledged call list at once, so that the next frames do not overtake it.
+  void send_call_list(const PathSnapshot& path, TimePoint now);
   void send_close(PathId path, TimePoint now);
   void handle_link_removal(LinkId link);
 
@@ -154,9 +156,10 @@ class PacketBuilder final : public PacketSource {
                                       TimePoint now);
   /// Adds the call list to the frames of `payload`, or sends it before them if it does not fit.
   void announce_call(RealtimePayload& payload, const PathSnapshot& path, TimePoint now);
-  [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, const CallState& call,
-                                     const PathSnapshot& path, bool requests_feedback,
-                                     DatagramBuffer& buffer, TimePoint now);
+  /// The first `fallback_count` frames take their fallback payload, if they have one.
+  [[nodiscard]] ByteView seal_frames(const VoicePacket& packet, std::size_t fallback_count,
+                                     const CallState& call, const PathSnapshot& path,
+                                     bool requests_feedback, DatagramBuffer& buffer, TimePoint now);
   /// `primary` is null for a retransmission.
   bool send_voice_packet(VoicePacket& packet, const PathSnapshot& path, const PathSnapshot* primary,
                          TimePoint now);

@@ -20,13 +20,15 @@ constexpr Duration kFinalReportDelay = 400ms;
 // A relayed path that does not answer is probed after a quarter of its outage, within these bounds.
 constexpr Duration kMinProbeInterval = 100ms;
 constexpr Duration kMaxProbeInterval = 4s;
-// On a contended link, whose queue may be all that delays the answers.
-constexpr Duration kMinContendedProbeInterval = 500ms;
-// Likewise, direct paths are sought there only after a relay has been silent for this long.
-constexpr Duration kContendedRelayOutage = 1s;
+// On a crowded link, whose queue may be all that delays the answers.
+constexpr Duration kMinCrowdedProbeInterval = 500ms;
 // A direct path that would replace the primary, but is suspended, is challenged this often.
 constexpr Duration kAdoptionInterval = 1s;
 constexpr Duration kMaxSingleChallengeRtt = 120ms;
+// One lost report makes the primary suspect for less than this.
+constexpr Duration kRescueDelay = 50ms;
+// Of `InjectedDefects::checks_all_pairs`.
+constexpr Duration kAllPairsInterval = 2500ms;
 // A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
 constexpr Duration kMinMappingLifetime = 20s;
 // A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
@@ -49,32 +51,36 @@ auto rank_pair(const Path& path, TimePoint now) {
 PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   Situation situation{.now = now,
                       .needs_direct_path = true,
+                      .is_crowded = metrics_.is_crowded(now),
                       .had_media = demand_.has_media() || now - demand_.media_time < kMediaMemory,
                       .primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr};
   for (const Path& path : table_.get_paths()) {
     const PathState state = metrics_.get_state(path, now);
     situation.has_usable_path |= state == PathState::kUsable;
     if (!situation.needs_direct_path || !path.is_relayed()) continue;
-    const bool may_work =
-        path.origin == PathOrigin::kCandidate && metrics_.is_link_up(path.link) &&
-        (state != PathState::kFailed ||
-         (metrics_.is_contended(now) &&
-          now - std::max(path.suspect_time, path.answer_time) < kContendedRelayOutage));
-    situation.needs_direct_path =
-        !may_work || (demand_.min_deadline != Duration{} &&
-                      metrics_.get_base_delay(path) + kDeadlineMargin > demand_.min_deadline);
+    const bool may_work = path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
+                          metrics_.is_link_up(path.link);
+    situation.needs_direct_path = !may_work || !is_timely(path);
   }
   const auto is_in_pool = [](const LinkCandidates& link) {
     return !link.is_silent && !link.bindings.empty();
   };
   situation.needs_direct_path |=
       std::ranges::none_of(table_.get_peer_candidates().links, is_in_pool);
+  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
+                                               primary != nullptr && primary->is_in_doubt() &&
+                                               !situation.is_crowded) {
+    situation.search_time = primary->suspect_time + kRescueDelay;
+    situation.needs_direct_path |= now >= situation.search_time;
+  }
   return situation;
 }
 
 void PathChecks::plan_checks(TimePoint now) {
   due_checks_.clear();
   timeout_ = kNever;
+  if (table_.get_defects().checks_all_pairs && demand_.activity != Activity::kIdle)
+    return plan_all_checks(now);
   const Situation situation = assess_situation(now);
   for (const Path& path : table_.get_paths()) {
     const TimePoint time =
@@ -85,16 +91,42 @@ void PathChecks::plan_checks(TimePoint now) {
       const bool can_wait = path.state == PathState::kFailed && situation.has_usable_path;
       due_checks_.push_back({path.id, can_wait ? Priority::kUpkeep : Priority::kRecovery, true});
     } else {
-      // The checks of all listeners of a group would fill a thin link.
-      const bool can_wait =
-          demand_.prefers_fan_out && situation.has_usable_path && path.kind != PathKind::kLocal;
-      const bool is_urgent =
-          !can_wait && (situation.had_media || path.is_triggered || path.has_lease(now));
-      add_challenge(path, is_urgent ? Priority::kRecovery : Priority::kUpkeep, now);
+      add_challenge(path, select_priority(path, situation), now);
     }
   }
+  if (situation.search_time > now) timeout_ = std::min(timeout_, situation.search_time);
   if (demand_.activity != Activity::kIdle) plan_exploration(now);
   if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
+}
+
+void PathChecks::plan_all_checks(TimePoint now) {
+  for (const Path& path : table_.get_paths()) {
+    const TimePoint time = path.is_triggered ? now : path.check_time + kAllPairsInterval;
+    if (time > now) {
+      timeout_ = std::min(timeout_, time);
+    } else {
+      due_checks_.push_back({path.id, Priority::kProof, path.is_relayed()});
+    }
+  }
+}
+
+Priority PathChecks::select_priority(const Path& path, const Situation& situation) const {
+  const bool has_lease = path.has_lease(situation.now);
+  // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
+  if (path.challenge_count < kRoundSize && !metrics_.is_link_congested(path.link) &&
+      lacks_timely_relay(path))
+    return Priority::kRecovery;
+  if (path.kind != PathKind::kLocal) {
+    // Many devices that search at once fill a crowded link, and make its relays look dead.
+    const bool may_be_open = situation.now - path.answer_time < kMinMappingLifetime;
+    if (situation.is_crowded && !may_be_open && !path.is_triggered &&
+        metrics_.is_link_up(path.link))
+      return Priority::kExploration;
+    // The checks of all listeners of a group would fill a thin link.
+    if (demand_.prefers_fan_out && situation.has_usable_path) return Priority::kUpkeep;
+  }
+  return situation.had_media || path.is_triggered || has_lease ? Priority::kRecovery
+                                                               : Priority::kUpkeep;
 }
 
 void PathChecks::record_check(PathId path, bool is_probe, TimePoint now) {
@@ -117,15 +149,19 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
          (!metrics_.is_link_up(path.link) || metrics_.has_relay_failed(path, situation.now))))
       return kNever;
     const Duration outage = std::max(request_time - path.suspect_time, Duration{});
-    const bool is_contended = metrics_.is_contended(situation.now);
-    // Beside a path that works, a contended link needs one standby relay and no more.
-    if (is_contended && situation.has_usable_path &&
+    // Beside a path that works, a crowded link needs one standby relay and no more.
+    if (situation.is_crowded && situation.has_usable_path &&
         metrics_.find_relayed_path(path.link, situation.now) != &path) {
       return kNever;
     }
-    return request_time + std::clamp(outage / 4,
-                                     is_contended ? kMinContendedProbeInterval : kMinProbeInterval,
-                                     kMaxProbeInterval);
+    return request_time +
+           std::clamp(outage / 4,
+                      situation.is_crowded ? kMinCrowdedProbeInterval : kMinProbeInterval,
+                      kMaxProbeInterval);
+  }
+  if (situation.search_time != kNever && request_time < situation.primary->suspect_time &&
+      metrics_.is_link_up(path.link)) {
+    return situation.search_time;
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
   const Path* primary = situation.primary;
@@ -162,7 +198,8 @@ TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situ
     return get_renewal_time(path, situation);
   const bool is_in_round = path.challenge_count > 0 && path.challenge_count < kRoundSize;
   const bool is_in_use = path.has_lease(situation.now) && path.has_unanswered_media();
-  if (!(is_in_round && is_in_use) && !is_needed(path, situation)) return kNever;
+  if (!(is_in_round && is_in_use) && !is_needed(path, situation))
+    return get_rescue_time(path, situation);
   // While media flows elsewhere, one response leaves a slow path no time for its first feedback.
   if (path.challenge_count == 1 && path.base_rtt > kMaxSingleChallengeRtt && demand_.has_media() &&
       !metrics_.may_send_media(path, situation.now)) {
@@ -181,18 +218,47 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
            (path.traffic->meter ? Duration{} : path.latest_rtt);
   }
   const bool is_in_use = path.traffic && situation.now - path.traffic->media_time < kMediaMemory;
-  if (!is_in_use && !is_needed(path, situation)) return time;
+  if (!is_in_use && !is_needed(path, situation))
+    return std::min(time, get_rescue_time(path, situation));
+  // Only an answer tells which of the leased paths has survived what has hit the primary.
+  if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
+                                               primary != nullptr && primary->is_in_doubt() &&
+                                               path.check_time < primary->suspect_time) {
+    return situation.now;
+  }
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
     if (demand_.activity == Activity::kTransferring || primary == nullptr ||
-        primary->is_in_doubt()) {
+        primary->is_in_doubt() || (!is_timely(*primary) && is_timely(path))) {
       time = std::min(time, path.check_time + kMinProbeInterval);
-    } else if (path.kind < primary->kind) {
+    } else if (is_preferable(path, *primary, situation.now)) {
       time = std::min(time, path.check_time + kAdoptionInterval);
     }
   }
   return std::min(time, path.lease_time + kRenewalInterval);
+}
+
+bool PathChecks::is_timely(const Path& path) const {
+  return demand_.min_deadline == Duration{} ||
+         metrics_.get_base_delay(path) + kDeadlineMargin <= demand_.min_deadline;
+}
+
+bool PathChecks::is_preferable(const Path& direct, const Path& primary, TimePoint now) const {
+  return metrics_.get_base_delay(direct) + kDecisiveDelayGain <= metrics_.get_base_delay(primary) ||
+         (direct.kind < primary.kind &&
+          (direct.kind == PathKind::kLocal || !metrics_.is_contended(now)));
+}
+
+TimePoint PathChecks::get_rescue_time(const Path& path, const Situation& situation) const {
+  const Path* primary = situation.primary;
+  if (demand_.activity != Activity::kTalking || primary == nullptr || !primary->is_in_doubt() ||
+      situation.now - path.answer_time > kMinMappingLifetime ||
+      path.challenge_count >= kRoundSize ||
+      (path.has_lease(situation.now) && metrics_.is_ready(path, situation.now))) {
+    return kNever;
+  }
+  return std::max(primary->suspect_time + kRescueDelay, path.check_time + kMinProbeInterval);
 }
 
 TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situation) const {
@@ -206,14 +272,21 @@ TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situatio
   return path.check_time + (is_vital ? std::min(delay, kMaxNeededRetryDelay) : delay);
 }
 
+bool PathChecks::lacks_timely_relay(const Path& path) const {
+  const std::optional<Duration> delay = table_.find_relayed_delay(path);
+  return delay && demand_.min_deadline != Duration{} &&
+         *delay + kDeadlineMargin > demand_.min_deadline;
+}
+
 bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
-  if (situation.needs_direct_path) return !has_better_pair(path, situation);
+  if (situation.needs_direct_path || lacks_timely_relay(path))
+    return !has_better_pair(path, situation);
   const LinkCandidates* remote = table_.find_remote_link(path);
   if (path.priority != PairPriority::kHigh && path.kind != PathKind::kLocal) {
     if (!situation.had_media || !metrics_.is_link_up(path.link) || (remote && remote->is_silent))
       return false;
-    // A contended link carries its voice through a relay, and spends nothing on direct paths.
-    if (!metrics_.is_known_uncontended(path.link, situation.now) &&
+    // A crowded link carries its voice through a relay, and spends nothing on direct paths.
+    if (!metrics_.is_known_uncrowded(path.link, situation.now) &&
         demand_.activity != Activity::kTransferring)
       return false;
   } else if (path.priority != PairPriority::kHigh && !situation.had_media) {
@@ -224,8 +297,8 @@ bool PathChecks::is_needed(const Path& path, const Situation& situation) const {
 
 bool PathChecks::has_better_pair(const Path& path, const Situation& situation) const {
   // Files use all pairs of links, and without relays any of them may be the only one that works.
-  const bool is_per_link_pair =
-      situation.needs_direct_path || demand_.activity == Activity::kTransferring;
+  const bool is_per_link_pair = situation.needs_direct_path || lacks_timely_relay(path) ||
+                                demand_.activity == Activity::kTransferring;
   const auto rank = rank_pair(path, situation.now);
   return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     if (other.is_relayed() || other.link != path.link || other.is_in_doubt() ||

@@ -51,12 +51,16 @@ class PathChecks {
   struct Situation {
     TimePoint now;
     bool needs_direct_path = false;  ///< No relay answers, or none meets the deadline.
+    bool is_crowded = false;
     bool has_usable_path = false;
     bool had_media = false;  ///< Recently enough that more is likely.
     const Path* primary = nullptr;
+    /// From then on, every path is tried, because none has replaced the primary.
+    TimePoint search_time = kNever;
   };
 
   [[nodiscard]] Situation assess_situation(TimePoint now) const;
+  [[nodiscard]] Priority select_priority(const Path& path, const Situation& situation) const;
   /// These return `kNever` if the path needs no check.
   [[nodiscard]] TimePoint get_probe_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_challenge_time(const Path& path, const Situation& situation) const;
@@ -66,13 +70,23 @@ class PathChecks {
                                           TimePoint now) const;
   /// Returns the time for a path that has a lease, or media that is unanswered.
   [[nodiscard]] TimePoint get_renewal_time(const Path& path, const Situation& situation) const;
+  /// Returns the time for a path that is otherwise not needed, but has worked recently and can
+  /// replace a primary that is in doubt.
+  [[nodiscard]] TimePoint get_rescue_time(const Path& path, const Situation& situation) const;
   [[nodiscard]] TimePoint get_retry_time(const Path& path, const Situation& situation) const;
+  /// Returns whether `path` meets the deadline without a queue.
+  [[nodiscard]] bool is_timely(const Path& path) const;
+  /// Returns whether `direct` would probably replace `primary` if it allowed media.
+  [[nodiscard]] bool is_preferable(const Path& direct, const Path& primary, TimePoint now) const;
+  /// Returns whether no relay joins the links of the direct `path` within the deadline.
+  [[nodiscard]] bool lacks_timely_relay(const Path& path) const;
   /// Returns whether the connection keeps or seeks a lease for the direct `path`.
   [[nodiscard]] bool is_needed(const Path& path, const Situation& situation) const;
   /// Returns whether a better pair makes the check of `path` needless for now.
   [[nodiscard]] bool has_better_pair(const Path& path, const Situation& situation) const;
   void add_challenge(const Path& path, Priority priority, TimePoint now);
   void plan_exploration(TimePoint now);
+  void plan_all_checks(TimePoint now);
 
   const PathTable& table_;
   const PathMetrics& metrics_;

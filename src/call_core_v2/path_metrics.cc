@@ -19,6 +19,8 @@ constexpr Duration kResponseMargin = 20ms;
 // A direct path is offered only if feedback can arrive in time for this much of its media.
 constexpr Duration kMinMediaDuration = 40ms;
 
+// Other devices that move with this one have reached the link by then.
+constexpr Duration kCrowdedMoveAge = 3s;
 // This much voice shows whether other devices compete for a link.
 constexpr Duration kMinVoiceDuration = 1s;
 
@@ -39,7 +41,7 @@ Duration get_pool_delay(const LinkCandidates* link) {
 }
 
 LinkLimit get_path_limit(const Path& path, TimePoint now) {
-  if (path.traffic && path.traffic->meter) return path.traffic->meter->estimator.get_limit(now);
+  if (path.traffic && path.traffic->meter) return path.traffic->meter->get_limit(now);
   return {.level = 1};
 }
 
@@ -78,9 +80,18 @@ bool PathMetrics::is_contended(TimePoint now) const {
          });
 }
 
-bool PathMetrics::is_known_uncontended(LinkId link, TimePoint now) const {
+bool PathMetrics::is_crowded(TimePoint now) const {
+  return get_peer_status(now).is_congested ||
+         std::ranges::any_of(links_.get_snapshots(), [now](const LinkSnapshot& link) {
+           return link.role <= LinkRole::kStandby && link.state == LinkState::kUp &&
+                  (link.uplink.is_congested || link.downlink.is_congested ||
+                   now - link.move_time < kCrowdedMoveAge);
+         });
+}
+
+bool PathMetrics::is_known_uncrowded(LinkId link, TimePoint now) const {
   const LinkSnapshot* snapshot = links_.find_snapshot(link);
-  return snapshot != nullptr && !is_contended(now) &&
+  return snapshot != nullptr && !is_crowded(now) &&
          snapshot->uplink.voice_duration + snapshot->downlink.voice_duration >= kMinVoiceDuration;
 }
 
@@ -188,7 +199,7 @@ PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint 
           .remote = {path.is_relayed() ? CandidateKind::kRelay : direct_kind, address,
                      remote != nullptr ? remote->kind : local.config.kind},
           .role = is_active ? PathRole::kActive : other_role,
-          .has_lease = may_send_media(path, now),
+          .has_lease = may_send_media(path, now) && !snapshot.is_speculative,
           .rtt = 2 * snapshot.base_delay + snapshot.queue_delay,
           .loss_ratio = snapshot.loss_ratio,
           .packet_count = path.packet_count,
@@ -200,9 +211,18 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
     return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
            get_listener_delay(path.get_relay());
   }
+  if (path.traffic && path.traffic->meter)
+    return path.base_rtt / 2 + path.traffic->meter->get_route_delay();
   if (path.base_rtt != Duration{}) return path.base_rtt / 2;
   return get_pool_delay(&context_.links.find_link(path.link)->candidates) +
          get_pool_delay(table_.find_remote_link(path));
+}
+
+void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
+  // By then the first frames have chosen their path.
+  constexpr Duration kPreferenceDuration = 200ms;
+  preferred_relay_ = relay;
+  preference_end_time_ = now + kPreferenceDuration;
 }
 
 Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
@@ -210,7 +230,8 @@ Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
     const int doubt_count = std::min<int>(path.challenge_count, kMaxUnansweredCount) / 2 +
                             (path.origin == PathOrigin::kUnlisted ? 1 : 0) +
                             (links_.has_relay_failed(path.get_relay(), now) ? 1 : 0);
-    return doubt_count * kDoubtPenalty;
+    const bool is_unverified = now < preference_end_time_ && path.get_relay() != preferred_relay_;
+    return doubt_count * kDoubtPenalty + (is_unverified ? kDoubtPenalty / 2 : Duration{});
   }
   Duration penalty =
       path.get_address().get_family() == AddressFamily::kIpv6 ? kIpv6Penalty : Duration{};
@@ -250,12 +271,16 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
     snapshot.is_contended = is_contended(now);
   }
   if (path.is_relayed()) {
+    snapshot.is_speculative =
+        local.candidates.pool_delay == Duration{} && path.answer_time == kDistantPast;
     snapshot.level = std::min(snapshot.level, peer.level);
     snapshot.queue_delay += peer.queue_delay;
     // The listener does not report its jitter, which is assumed to be the same.
     snapshot.jitter *= 2;
   } else {
     apply_limit(get_path_limit(path, now), snapshot);
+    snapshot.has_shortage =
+        path.traffic && path.traffic->meter && path.traffic->meter->has_shortage();
   }
 
   const std::optional<SocketAddress> address = find_address(path);

@@ -12,6 +12,9 @@
 
 namespace roamlink::v2 {
 
+/// A direct path that is this much faster than a relayed one is preferred also on a contended link.
+inline constexpr Duration kDecisiveDelayGain = 20ms;
+
 enum class PathState : std::uint8_t {
   kUnvalidated,  ///< Relayed and not in use, or direct without a lease.
   kValidating,   ///< The first request is not yet answered, and not overdue.
@@ -44,6 +47,10 @@ struct PathSnapshot {
   bool may_send_media = false;
   bool is_congested = false;
   bool is_contended = false;  ///< A link at either end is; see `LinkLimit::is_contended`.
+  /// The last feedback on this direct path showed a queue that its level cannot drain.
+  bool has_shortage = false;
+  /// Relayed, from a link on which no relay has answered yet, as on a LAN without servers.
+  bool is_speculative = false;
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.
   /// The worst of the uplink, the path and the peer's downlink.

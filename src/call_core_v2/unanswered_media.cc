@@ -33,7 +33,7 @@ void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now
 }
 
 void MediaLedger::suspend_link(LinkId link, TimePoint now) {
-  // No path has the unspecified address, so only a relay can answer this.
+  // No path has the unspecified address, so this lasts until it expires.
   for (const TimePoint time : {now - kUnansweredMediaLimit, now})
     record_media(link, SocketAddress{}, time);
 }
@@ -44,14 +44,12 @@ void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_tim
   }
 }
 
-void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
-                                TimePoint handover_time) {
+void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time) {
   // The echoed packet itself may be the oldest unanswered one, with an age of 0.
   const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
   for (Record& record : records_) {
-    if ((unanswered.suspended_links & get_link_bit(record.link)) != 0) continue;
-    record.media.record_answer(
-        record.far_end == FarEnd(relay) ? answer_time : std::min(answer_time, handover_time));
+    const bool is_suspended = (unanswered.suspended_links & get_link_bit(record.link)) != 0;
+    if (record.far_end == FarEnd(relay) && !is_suspended) record.media.record_answer(answer_time);
   }
 }
 
@@ -63,14 +61,16 @@ void MediaLedger::remove_expired_records(TimePoint now) {
 }
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
-                                                   Duration transit_time, TimePoint now) const {
+                                                   TimePoint arrival_time,
+                                                   const SocketAddress* excluded_address) const {
   Handover handover;
   bool is_needed = false;
   // A handover replaces the flow's previous one, so it repeats the older media too.
   for (const auto& [link, far_end, media] : records_) {
     if (media.is_empty() || far_end == FarEnd(relay)) continue;
+    if (excluded_address != nullptr && far_end == FarEnd(*excluded_address)) continue;
     is_needed |= media.get_last_time() > handover_time;
-    const Duration age = now + transit_time - media.get_first_time();
+    const Duration age = arrival_time - media.get_first_time();
     if (age >= kUnansweredMediaLimit) {
       handover.suspended_links |= get_link_bit(link);
     } else {

@@ -43,7 +43,7 @@ class UnansweredMedia {
 /// would give the new owner of an address its own 300 ms.
 ///
 /// An answer at one address vouches for no other, and not for the address that a relay has: the
-/// link may have moved. Only a relay that knew of the media can vouch for the whole link.
+/// link may have moved. Nor does one relay vouch for another.
 class MediaLedger {
  public:
   using FarEnd = std::variant<ServerId, SocketAddress>;
@@ -53,17 +53,17 @@ class MediaLedger {
   void record_answer(const SocketAddress& address, TimePoint send_time);
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
-  /// Applies what `relay` knew of the links when the packet of `send_time` arrived. It knew the
-  /// media of other paths only up to `handover_time`.
-  void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time,
-                     TimePoint handover_time);
+  /// Applies what `relay` knew of the links when the packet of `send_time` arrived.
+  void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time);
   /// Forgets media that is older than the proof that any relay requires.
   void remove_expired_records(TimePoint now);
 
   /// Returns what `relay` must be told, if other paths have had unanswered media after
-  /// `handover_time`. The packet with it takes `transit_time` to the relay.
-  [[nodiscard]] std::optional<Handover> make_handover(ServerId relay, TimePoint handover_time,
-                                                      Duration transit_time, TimePoint now) const;
+  /// `handover_time`. The packet with it reaches the relay at `arrival_time`. Ignores the media to
+  /// `excluded_address`.
+  [[nodiscard]] std::optional<Handover> make_handover(
+      ServerId relay, TimePoint handover_time, TimePoint arrival_time,
+      const SocketAddress* excluded_address = nullptr) const;
 
  private:
   struct Record {
