@@ -39,3 +39,6 @@ is unchanged by that. The test of a constant asymmetry without time references i
 
 Two weaknesses remain. The exemption also holds if no frame arrives at all. `reboot_servers` in `tests/lab/test_frame_deadline.py` shifts a clock
 that the servers' timestamps no longer use, so only `DeviceClockTest` injects that step.
+
+Both have since been removed. The exemption needs a delivered frame, and `reboot_servers` steps the wall clock too. With that step, `test_idle_direction_is_audible` fails as it did in 0.3.0:
+no timestamp shows the queue's direction. It passes after a reboot that keeps the wall clock. [offset-limiter.md](offset-limiter.md) continues clock-1.

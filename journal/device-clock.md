@@ -86,7 +86,7 @@ Seed 1411120 with hidden steps is the second case. A clock gains 193 ms while it
 behind which core4-8 requires audio. P2 has always stated this exception, but the checker ended it after one second. It now exempts a lateness of at most the step, until a frame has
 had its earlier delay again.
 
-A queue that is in every round trip since a suspend has no known direction, so frames are dropped. The lab's tests of core4-8, fix26-1 and fix19-6 shift the servers' monotonic clocks, which no longer
-changes their timestamps; `DeviceClockTest.QueueHasNoKnownDirectionAfterAStepOrASuspend` keeps that fault.
+A queue that is in every round trip since a suspend has no known direction, so frames are dropped. The same holds after a step of every server's wall clock, which the lab's tests of core4-8, fix26-1 and fix19-6 inject, as does
+`DeviceClockTest.QueueHasNoKnownDirectionAfterAStepOrASuspend`. [offset-limiter.md](offset-limiter.md) covers steps that contradict no bound.
 
 Not tried: servers that measure each other's clocks, which would give every pair of devices a common clock without chrony. The row for an exact clock bounds the gain.

@@ -1,0 +1,66 @@
+# No packet is faster than its route
+
+With the [device clock](device-clock.md), 6 of 1,000 fresh seeds with hidden steps delivered a late frame, and 3 of 3,000 without steps. A trace printed each packet's
+bound, the connection's ranges and the expiry offset, all relative to the simulator's true offset.
+
+## The wrong assumptions
+
+| Assumption | Seeds | Change |
+|---|---|---|
+| A lower bound holds until a packet contradicts it. A step that is shorter than the path's delay contradicts nothing. It narrows the proven range below any RTT, and the filter took that for precision and chose the midpoint. | 3207003, 3207184, 3207246, 3207557 | `OffsetLimiter` |
+| The first round trip after an inferred step is symmetric. | 3101599 | The same, with no tolerance until the servers agree again |
+| A reported outbound queue of 13 ms shows that the inbound direction has none. | 3100243 | The report must exceed 30 ms |
+| A round trip that agrees with the servers confirms them. An inbound queue makes it agree with servers that missed a step, and it then replaced a faster one. | Found by `RecoversFromAHiddenStepWithSubmitTimesAndRareRoundTrips` | A slower round trip does not raise the offset |
+
+The only sign of such a step is a packet that seems faster than its route's base delay. A route that was only measured in a queue gives the same sign when the queue drains, so
+the answer must be harmless if it is wrong. The limiter therefore discards nothing, and only lowers the offset.
+
+## Options
+
+The sample has 481 seeds with hidden steps and 443 without: those of 6,000 in which the offset was ever too high, and every tenth. It contains every failure of the first row, so it
+overstates each gain. "Unsafe" counts the packets that would have passed late, over 1 s after a step; "dropped" the packets within 94 ms that looked late.
+
+| Variant | Late seeds, with steps | Unsafe | Dropped, with and without steps | Seed gate |
+|---|---|---|---|---|
+| No limiter | 16 | 734 | 29,627; 22,748 | Passes |
+| A packet of negative age is a step | 14 | | 29,483; 22,650 | |
+| The limit per route alone, with no tolerance | 8 | 482 | 32,013; 23,322 | |
+| That, and a packet that beats its base delay discards the ranges | 5 | | 34,096; 24,872 | A new late seed without steps: the ranges were right |
+| That limit, and a suspicion at each packet that beats its own route | 4 | 278 | 34,874; 25,988 | `unexplained_loss` in 58 seeds, against 49 |
+| The limit with the full margin, also for the fastest route, and a suspicion | 6 | 286 | 32,773; 25,002 | 7 rows above their ceilings |
+| Chosen: the limit only beyond the margin and jitter; a suspicion only if a packet beats every route | 10 | 477 | 30,400; 22,429 | Passes |
+
+The gate's ceilings decided. A limit that acts on jitter changes the margin of most calls, and costs more frames than they allow. Several of its rows have no slack, so the last choices
+(the tolerance of 5 ms, the 70 ms of a suspicion, where a base delay comes from) were made among variants that pass it. The figures below are from seeds that played no part in that.
+
+| Seeds with a late frame | 0.3.0 | Without the limiter | With it |
+|---|---|---|---|
+| 3300001 to 3303000, with hidden steps | 10 | 18 | 8 |
+| 3500000 to 3501999, without | | 1 | 1 |
+
+It drops 4% more timely packets with steps, and 3% more without. At scale 0.0125, the steady share on time of `peak_overload` went from 0.460 to 0.440 and from 0.386 to 0.394 (seeds 9001, 9002).
+`roamlink-sim-v2` had late frames in 7 of the first 1,000 seeds with steps, and in none of 1,000 without.
+
+## What failed
+
+- **Deleting rules.** The hope was that the limiter would replace the filter's rules for steps. Without the shift by a confirmed route, 7 seeds were late instead of 5. Also without the lower
+  offset of a new route, the idle RTT, or the restart at a jump of the servers' offset, 10, 9 and 8 were. All stay.
+- **A suspicion on a new route.** Every move to a faster link then lost a round trip of frames.
+- **The filter's base delay for the limit.** The filter explains a step as a shorter base delay, which hid the step and made a suspicion last forever.
+- **One limit from the fastest packet of all routes.** It dropped 14% more packets with steps.
+
+## What has no fix
+
+A step of *s* together with a rise of the inbound delay by *r* gives the timestamps of a step of *s - r* and an outbound queue. If *s - r* is within the margin and jitter, no packet seems too fast,
+and audio must continue behind an outbound queue. Frames can then be late by up to *r*, although the delay rose by less than the step. Seed 3207633 has a step of 218 ms and a rise of 211.
+After a silence, the first packet is judged by bounds from before it, so a queue in that one packet suffices (3209030, 3208232). The checker exempts neither.
+
+Of the seed gate's 102 exempt frames, 99 are those of seed 1411120, whose rise exceeds its step.
+
+The late frames without steps that were traced (3400353, 3000200) had 30 to 42 ms of asymmetry in the fastest packets, through a queue in every sample. P2 allows that, but the checker knows only the links' own asymmetry.
+
+## Open
+
+- A device can miss a step of about its link's delay if the link changes too. In seed 3208168, its offset to the servers was 40 ms wrong for 30 s.
+- The new core's frame packets do not name their sender's link, so their route has no base delay, and only a negative age starts a suspicion.
+- If the servers show a step that the connection's stale proven range excludes, they are ignored (3300288 and 3300672 with the new core).
