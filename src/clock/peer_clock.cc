@@ -44,11 +44,13 @@ PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::
   if (is_first && is_bounded_) {
     filter_.set_initial_bounds({bound - std::max(now - handshake_time_, {}), bound}, now);
   } else if (is_bounded_) {
+    // Jitter sets smaller records, and the margin covers a smaller step.
+    if (bound + kAsymmetryMargin < filter_.get_estimate(now)->proven.upper)
+      limiter_.check_fastest_packet(offset_ - max_error_);
     const OffsetFilter::BoundResult result = filter_.add_upper_bound(bound, route, now);
     if (result != OffsetFilter::BoundResult::kConsistent) {
       is_unverified_ = true;
       min_peer_time_ = send_time_;
-      limiter_.check_fastest_packet(offset_ - max_error_);
     }
     if (result == OffsetFilter::BoundResult::kShifted) record_step();
     if (result == OffsetFilter::BoundResult::kDisjoint) {
