@@ -64,6 +64,9 @@ class LinkMonitor {
   /// low, because other devices may be moving too.
   void handle_move(bool has_calls, TimePoint now);
   void record_file_bytes(std::size_t size, TimePoint now);
+  /// The device has forwarded a neighbor's media on the link. That yields before the device's own
+  /// calls, so the uplink has no shortage meanwhile.
+  void record_forwarded_media(TimePoint now) { forwarding_time_ = now; }
   /// Sets the results of the ranking.
   void set_role(LinkRole role, bool takes_copies);
   /// Voice that was sent at `send_time` has started on another link, so it should arrive here too.
@@ -116,6 +119,10 @@ class LinkMonitor {
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
   void schedule_poll(TimePoint time);
+  /// Returns the part of `rtt` that only a queue on the uplink explains. A baseline that starts
+  /// within a standing queue would not show it.
+  [[nodiscard]] Duration estimate_uplink_queue(const Uplink& uplink, Duration rtt,
+                                               TimePoint now) const;
   void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
 
   const LocalLink& link_;
@@ -125,6 +132,7 @@ class LinkMonitor {
   std::vector<Uplink> uplinks_;
   absl::InlinedVector<RelayStream, 3> streams_;
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
+  Duration min_downlink_queue_{};     ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
   bool is_responsive_ = true;
@@ -132,6 +140,7 @@ class LinkMonitor {
   LinkFeedback feedback_;
   TimePoint evidence_time_ = kDistantPast;
   TimePoint move_time_ = kDistantPast;
+  TimePoint forwarding_time_ = kDistantPast;
   TimePoint proof_time_ = kDistantPast;  ///< The send time of the last answered proof.
   TimePoint mapping_check_time_ = kDistantPast;
   /// From a timeout until a relay reaches the link at its bound address: when one is asked next,

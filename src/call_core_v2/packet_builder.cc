@@ -12,6 +12,8 @@ namespace {
 
 // A hop between relays is not measured, so it needs the listener's margin and 25 ms for itself.
 constexpr Duration kMinHopSlack = 40ms;
+// Of a group's listener, while its path shows no sign of a failure.
+constexpr Duration kMaxProbeInterval = 10s;
 
 constexpr std::uint8_t get_bit(DueField field) { return 1U << to_underlying(field); }
 
@@ -429,8 +431,13 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
   // A request per relay would lengthen a queue.
   const ServerId first_relay =
-      (is_avoided || lacks_slack) && !path.is_congested ? relay : *copying_relay;
-  if (is_primary) fan_out_->record_packet(path, first_relay, now);
+      is_avoided || (lacks_slack && !path.is_congested) ? relay : *copying_relay;
+  if (is_primary) {
+    fan_out_->record_packet(path, first_relay, now);
+    // Only a flow's report shows that the relay can deliver, and ends a handover.
+    if (fan_out_->reserve_probe(*needs_recent_proof ? kMaxRequestInterval : kMaxProbeInterval, now))
+      mark_probe(path.id, now, *needs_recent_proof ? Priority::kRecovery : Priority::kUpkeep);
+  }
   group.add_packet(
       media.packet,
       {path.link, peer_, relay, first_relay, *needs_recent_proof, is_primary, is_avoided}, now);
@@ -448,8 +455,7 @@ void PacketBuilder::check_fan_out(TimePoint now) {
   const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
   if (!path) return;
   links_.get_group_sender().request_probe(path->link, std::get<ServerId>(path->far_end));
-  // A queue explains a loss, and the copies and probes of a suspect path would lengthen it.
-  if (!path->is_congested) paths_.record_timeout(path->id, now);
+  paths_.record_timeout(path->id, now);
 }
 
 bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,

@@ -21,8 +21,6 @@ constexpr Duration kMinMediaDuration = 40ms;
 
 // Other devices that move with this one have reached the link by then.
 constexpr Duration kCrowdedMoveAge = 3s;
-// This much voice shows whether other devices compete for a link.
-constexpr Duration kMinVoiceDuration = 1s;
 
 // How long each part of the peer's status is valid. A listener repeats it at least once a second.
 constexpr Duration kPeerQueueLifetime = 400ms;
@@ -60,15 +58,19 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
   peer_status_ = status;
   if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
   peer_status_time_ = now;
-  // An uncontended link has the full level.
-  if (status.is_congested || status.level < 1) peer_contention_time_ = now;
+  // A standby that takes no copies is contended too, and leaves a direct path without protection.
+  const auto link_count =
+      std::ranges::count(table_.get_peer_candidates().links, false, &LinkCandidates::is_silent);
+  if (status.is_congested || (link_count > 1 && !status.has_copy_standby))
+    peer_contention_time_ = now;
 }
 
 DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {
   const Duration age = now - peer_status_time_;
   DownlinkStatus status = age > kPeerFlagLifetime ? DownlinkStatus{} : peer_status_;
   if (age > kPeerQueueLifetime) status.queue_delay = {};
-  if (age > kPeerLevelLifetime) status.level = is_peer_contended(now) ? 0 : 1;
+  if (age > kPeerLevelLifetime)
+    status.level = peer_status_.level < 1 || is_peer_contended(now) ? 0 : 1;
   return status;
 }
 
@@ -152,9 +154,9 @@ Duration PathMetrics::get_listener_delay(ServerId relay) const {
   const LinkCandidates* link = find_listener_link(relay);
   if (link == nullptr) return kDefaultPoolDelay;
   const auto* binding = std::ranges::find(link->bindings, relay, &RelayBinding::server);
-  // The listener's report names the link that it uses, which need not be its fastest.
-  const bool is_reported = peer_status_.base_delay != Duration{};
-  return (is_reported ? peer_status_.base_delay : get_pool_delay(link)) +
+  // The listener's report names the link that it uses, which need not be its fastest. A lower
+  // delay is that of a link that has failed since.
+  return std::max(peer_status_.base_delay, get_pool_delay(link)) +
          (binding == link->bindings.end() ? Duration{} : Duration(binding->extra_delay));
 }
 
@@ -216,6 +218,13 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
   if (path.base_rtt != Duration{}) return path.base_rtt / 2;
   return get_pool_delay(&context_.links.find_link(path.link)->candidates) +
          get_pool_delay(table_.find_remote_link(path));
+}
+
+bool PathMetrics::is_listener_overdue(const Path& path, const FlowReport& report) const {
+  // Covers jitter, and a listener that waits for its preferred link before it reports.
+  constexpr Duration kMargin = 30ms;
+  return !report.listener && path.traffic->voice_time == path.traffic->media_time &&
+         report.unanswered.unanswered_age > 2 * get_listener_delay(path.get_relay()) + kMargin;
 }
 
 void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {

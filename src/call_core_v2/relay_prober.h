@@ -15,12 +15,8 @@ class LinkTable;
 /// Measures one link, and the relays that it reaches, on behalf of all listeners of group calls.
 /// Fan-out requests have no reports, and probes per listener would grow with the group.
 ///
-/// | A relay is    | When                                         |
-/// |---------------|----------------------------------------------|
-/// | `kUsable`     | It has answered within `RelayFlow::kLifetime` |
-/// | `kSuspect`    | One probe is overdue, and a later one was answered                         |
-/// | `kFailed`     | Two are overdue                  |
-/// | `kUnvalidated`| Otherwise                                    |
+/// A relay is `kUsable` after an answer, and `kFailed` after two overdue probes. One is usually a
+/// random loss, and a listener that changes its relay loses frames to the handover.
 class RelayProber final : public FlowObserver {
  public:
   /// The references must outlive this object, and so must the link.
@@ -66,6 +62,7 @@ class RelayProber final : public FlowObserver {
 
   [[nodiscard]] bool is_home(ServerId relay) const;
   [[nodiscard]] TimePoint get_overdue_time(ServerId id, const Relay& relay) const;
+  void probe_homes(TimePoint now);
   void send_probe(ServerId id, Relay& relay, TimePoint now);
 
   const CoreContext& context_;
@@ -74,6 +71,8 @@ class RelayProber final : public FlowObserver {
   std::map<ServerId, Relay> relays_;
   std::optional<ServerId> copying_relay_;
   TimePoint probe_time_ = kDistantPast;  ///< Of the last one that was not requested.
+  /// When a relay last failed while no other one answered, so that all count as failed.
+  TimePoint silence_time_ = kDistantPast;
   TimePoint answered_send_time_ = kDistantPast;
   TimePoint answer_time_ = kDistantPast;  ///< Of any relay.
 };

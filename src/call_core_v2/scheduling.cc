@@ -13,6 +13,8 @@ constexpr Duration kSwitchMargin = 10ms;
 // A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
 // preferred there if it leaves this much of the deadline for jitter.
 constexpr Duration kMinRelayedSlack = 8ms;
+// A link with a longer queue takes no copies through a second relay.
+constexpr Duration kMaxRecoveryQueueDelay = 15ms;
 
 constexpr std::uint8_t kMaxFramesPerPacket = 3;
 // For larger frames, the headers that packing saves are not worth its delay.
@@ -40,6 +42,7 @@ enum class Health : std::uint8_t {
   kShortage,
   kMarginal,
   kSlow,
+  kUnshared,  ///< Direct, for a listener of a group whom a fan-out can serve.
   kSpeculative,
   kUndeliverable,
   kSuspect,
@@ -55,6 +58,10 @@ bool is_suspect(const PathSnapshot& path) {
 /// Returns whether the relay of `path` answers, but reaches no link of the listener.
 bool is_undeliverable(const PathSnapshot& path) {
   return path.kind == PathKind::kRelayed && path.answer_time >= path.suspect_time;
+}
+
+bool has_answered(const PathSnapshot& path, TimePoint time) {
+  return path.state == PathState::kUsable && path.answer_time >= time;
 }
 
 Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
@@ -84,15 +91,17 @@ class PathSelection {
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
   }
 
-  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current) const {
+  /// `suspect_time` is the start of the current recovery, or `kNever`.
+  [[nodiscard]] const PathSnapshot* select_primary(const PathSnapshot* current,
+                                                   TimePoint suspect_time) const {
     const PathSnapshot* best = find_best([](const PathSnapshot&) { return true; });
     if (current == nullptr || !current->may_send_media) return best;
-    if (current->state == PathState::kSuspect && is_link_up(current->link)) {
+    if (suspect_time != kNever && !has_answered(*current, suspect_time)) {
       // The link, the relay or the listener may have failed, and only an answer tells which.
-      const PathSnapshot* answered = find_best([&](const PathSnapshot& path) {
-        return path.state == PathState::kUsable && path.answer_time >= current->suspect_time;
-      });
-      return answered != nullptr ? answered : current;
+      const PathSnapshot* answered =
+          find_best([&](const PathSnapshot& path) { return has_answered(path, suspect_time); });
+      if (answered != nullptr) return answered;
+      if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
                          get_health(*current) <= Health::kShortage;
@@ -137,6 +146,15 @@ class PathSelection {
     return best != nullptr && best->state != PathState::kFailed ? best : nullptr;
   }
 
+  /// Returns the best path from `link` that may work and avoids the relay of `primary`, or null.
+  [[nodiscard]] const PathSnapshot* find_other_relay(const PathSnapshot& primary,
+                                                     LinkId link) const {
+    return find_best([&](const PathSnapshot& path) {
+      return path.kind == PathKind::kRelayed && path.link == link &&
+             path.far_end != primary.far_end && !is_suspect(path);
+    });
+  }
+
   /// Returns one path per link through another relay than that of `primary`, and that relay's paths
   /// on the other links. Whether a link or a relay has failed, one of these avoids it.
   [[nodiscard]] absl::InlinedVector<PathId, 4> select_probes(const PathSnapshot& primary) const {
@@ -169,6 +187,7 @@ class PathSelection {
     const Health health = get_health(path);
     // Of paths that are all too slow, the fastest is best.
     const Preference preference = health == Health::kSlow ? Preference{} : get_preference(path);
+    if (path.state != PathState::kUsable) penalty += kSwitchMargin;
     return {health, preference, path.cost + penalty};
   }
 
@@ -177,6 +196,9 @@ class PathSelection {
     if (path.state == PathState::kFailed) return Health::kFailed;
     if (path.state == PathState::kSuspect) return Health::kSuspect;
     if (path.is_speculative) return Health::kSpeculative;
+    // A packet for each listener would cause the queue that makes the relayed path look slow.
+    if (needs_.prefers_fan_out && path.kind == PathKind::kDirect && has_relayed_slack_)
+      return Health::kUnshared;
     if (get_slack(path, needs_) < Duration{}) return Health::kSlow;
     if (is_marginal(path)) return Health::kMarginal;
     return path.has_shortage && needs_.has_low_priority ? Health::kShortage : Health::kTimely;
@@ -202,8 +224,7 @@ class PathSelection {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
       const bool is_decisive = path.base_delay + kDecisiveDelayGain <= relayed_delay_;
-      const bool is_costly =
-          ((path.is_contended && !is_decisive) || needs_.prefers_fan_out) && has_relayed_slack_;
+      const bool is_costly = path.is_contended && !is_decisive && has_relayed_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -249,9 +270,11 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
-    if (path != nullptr) plan.copies.push_back(path->id);
+    if (path != nullptr && std::ranges::count(plan.copies, path->id) == 0)
+      plan.copies.push_back(path->id);
   };
-  const bool is_confirmed = primary.state == PathState::kUsable;
+  const bool is_recovering = plan.suspect_time != kNever;
+  const bool is_confirmed = primary.state == PathState::kUsable && !is_recovering;
   const bool is_local = primary.kind == PathKind::kLocal;
   const LinkSnapshot* standby = selection.find_standby_link(primary);
   const bool has_standby_room =
@@ -264,12 +287,19 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
              (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
-  // A relay on the primary's own link replaces a failed relay, or reaches the listener's standby.
+  // The relay may have failed, alone or with the link. But a queue explains a late answer too.
+  if (is_recovering && primary.state != PathState::kFailed && !is_undeliverable(primary) &&
+      primary.queue_delay < kMaxRecoveryQueueDelay) {
+    add_copy(selection.find_other_relay(primary, primary.link));
+    if (standby != nullptr && standby->uplink.queue_delay < kMaxRecoveryQueueDelay)
+      add_copy(selection.find_other_relay(primary, standby->id));
+  }
+  // A relay on the primary's own link reaches the listener's standby.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
       sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
-  if (covers_listener || (primary.state == PathState::kSuspect && !primary.is_congested &&
-                          !is_undeliverable(primary))) {
+  if (covers_listener ||
+      (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }
@@ -306,14 +336,17 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   const PathSelection selection(paths, links, needs, previous.primary);
   const auto found = std::ranges::find(paths, previous.primary, &PathSnapshot::id);
   const PathSnapshot* current = found == paths.end() ? nullptr : &*found;
-  const PathSnapshot* primary = selection.select_primary(current);
+  TimePoint suspect_time = kNever;
+  if (current != nullptr && current->state != PathState::kUnvalidated)
+    suspect_time = std::min(previous.suspect_time, current->suspect_time);
+  const PathSnapshot* primary = selection.select_primary(current, suspect_time);
   if (primary == nullptr) return {};
 
-  PathPlan plan{.primary = primary->id, .suspect_time = primary->suspect_time};
+  PathPlan plan{.primary = primary->id,
+                .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
-  if (primary != current) {
-    plan.needs_retransmission = current == nullptr || is_suspect(*current);
-  } else if (is_suspect(*primary) && previous.suspect_time == kNever) {
+  plan.needs_retransmission = primary != current && (current == nullptr || suspect_time != kNever);
+  if (plan.suspect_time != kNever && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
     // The relays of a group's listeners are probed once for all of them.
     if (!needs.prefers_fan_out) plan.probes = selection.select_probes(*primary);
@@ -331,9 +364,8 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
-  // A fan-out request has 24 bytes for each listener.
-  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed)
-    count = std::max<std::uint8_t>(count, 2);
+  // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
+  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
   const float size =
       primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);
@@ -353,15 +385,18 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
                          const PacketHistory& history, TimePoint now) {
   const PendingFrame& oldest = *waiting.front();
   const PendingFrame& newest = *waiting.back();
-  // A frame that was submitted with an age has less time to wait.
+  // Between frames, the feedback of one listener of a group must not give it a packet of its own.
+  const bool keeps_count = needs.prefers_fan_out && !newest.is_new;
   const std::uint8_t frame_count =
-      std::min(history.announced_frame_count, encoding.frames_per_packet);
+      keeps_count ? history.announced_frame_count
+                  : std::min(history.announced_frame_count, encoding.frames_per_packet);
+  // A frame that was submitted with an age has less time to wait.
   const TimePoint due_time =
       std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
                oldest.submit_time + needs.deadline - primary.base_delay - kPackingReserve);
   // All listeners of a group end their packets with the same frames, so that they can share them.
-  const bool ends_group_packet =
-      needs.prefers_fan_out && (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;
+  const bool ends_group_packet = needs.prefers_fan_out && newest.is_new &&
+                                 (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;
   const bool is_complete = waiting.size() >= frame_count || ends_group_packet;
   if (!is_complete && !newest.ends_talkspurt && now < due_time)
     return {.action = FramePlan::Action::kWait, .send_time = due_time};

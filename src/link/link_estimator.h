@@ -14,6 +14,8 @@ namespace roamlink {
 inline constexpr float kMinLevel = -0.25F;
 /// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
 inline constexpr Duration kContentionMemory = 60s;
+/// This much voice shows whether other devices compete for a link.
+inline constexpr Duration kMinVoiceDuration = 1s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
@@ -30,6 +32,8 @@ struct LinkLimit {
   /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably
   /// compete for it.
   bool is_contended = false;
+  /// Traffic has just moved to the link, and that of other devices may still be arriving.
+  bool is_settling = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
@@ -64,7 +68,9 @@ class LinkEstimator {
   struct Rules {
     Duration max_congestion_duration = 20s;
     /// How long the level must have been near 0 before a queue starts a shortage.
-    Duration shortage_entry_delay = 300ms;
+    Duration shortage_entry_delay = 800ms;
+    /// Talkspurts start at level 0 until this much voice has met no contention.
+    Duration min_voice_duration = kMinVoiceDuration;
   };
 
   LinkEstimator() = default;
@@ -86,7 +92,9 @@ class LinkEstimator {
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
   /// Returns the level at which voice starts after a silence.
-  [[nodiscard]] float get_start_level(TimePoint now) const { return is_contended(now) ? 0 : 1; }
+  [[nodiscard]] float get_start_level(TimePoint now) const {
+    return is_contended(now) || voice_duration_ < rules_.min_voice_duration ? 0 : 1;
+  }
   [[nodiscard]] bool is_contended(TimePoint now) const {
     return now - contention_time_ < kContentionMemory;
   }
@@ -102,7 +110,8 @@ class LinkEstimator {
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
   TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packet or move.
-  TimePoint spike_time_ = kDistantPast;       ///< Of the last sample above the threshold.
+  TimePoint settled_time_ = kDistantPast;
+  TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
   Duration voice_duration_{};
   /// When the link was last uncongested, or the level clearly above 0.

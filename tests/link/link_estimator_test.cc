@@ -52,7 +52,10 @@ class LinkEstimatorTest : public testing::Test {
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
-TEST_F(LinkEstimatorTest, StartsLowOnlyWhileContended) {
+TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
+  EXPECT_EQ(get_limit().level, 0);
+  send_packets(1100ms);
+  pause_for(1s);
   EXPECT_EQ(get_limit().level, 1);
   send_packets(1s);
   send_packets(100ms, 6ms);
@@ -62,11 +65,14 @@ TEST_F(LinkEstimatorTest, StartsLowOnlyWhileContended) {
   EXPECT_EQ(get_limit().level, 1);
 }
 
-TEST_F(LinkEstimatorTest, RisesFromZeroToFullWithinASecond) {
+TEST_F(LinkEstimatorTest, RisesWithinASecondOfAMoveButKeepsPairsWhileSettling) {
   estimator_.restart_level(now_);
   send_packet({});
   EXPECT_EQ(get_limit().level, 0);
   send_packets(1040ms, {}, 4ms);
+  EXPECT_FLOAT_EQ(get_limit().level, 0.9F);
+  EXPECT_TRUE(get_limit().is_settling);
+  send_packets(4200ms, {}, 4ms);
   EXPECT_EQ(get_limit().level, 1);
 }
 
