@@ -28,18 +28,18 @@ overstates each gain. "Unsafe" counts the packets that would have passed late, o
 | That, and a packet that beats its base delay discards the ranges | 5 | | 34,096; 24,872 | A new late seed without steps: the ranges were right |
 | That limit, and a suspicion at each packet that beats its own route | 4 | 278 | 34,874; 25,988 | `unexplained_loss` in 58 seeds, against 49 |
 | The limit with the full margin, also for the fastest route, and a suspicion | 6 | 286 | 32,773; 25,002 | 7 rows above their ceilings |
-| Chosen: the limit only beyond the margin and jitter; a suspicion only if a packet beats every route | 10 | 477 | 30,400; 22,429 | Passes |
+| Chosen: the limit only beyond the margin and jitter; a suspicion only if a packet beats every route | 8 | 477 | 31,836; 22,313 | Passes |
 
 The gate's ceilings decided. A limit that acts on jitter changes the margin of most calls, and costs more frames than they allow. Several of its rows have no slack, so the last choices
 (the tolerance of 5 ms, the 70 ms of a suspicion, where a base delay comes from) were made among variants that pass it. The figures below are from seeds that played no part in that.
 
 | Seeds with a late frame | 0.3.0 | Without the limiter | With it |
 |---|---|---|---|
-| 3300001 to 3303000, with hidden steps | 10 | 18 | 8 |
+| 3300001 to 3303000, with hidden steps | 10 | 18 | 9 |
 | 3500000 to 3501999, without | | 1 | 1 |
 
-It drops 4% more timely packets with steps, and 3% more without. At scale 0.0125, the steady share on time of `peak_overload` went from 0.460 to 0.440 and from 0.386 to 0.394 (seeds 9001, 9002).
-`roamlink-sim-v2` had late frames in 7 of the first 1,000 seeds with steps, and in none of 1,000 without.
+It drops 4% more timely packets with steps, and 2% more without. At scale 0.0125, the steady share on time of `peak_overload` went from 0.460 to 0.440 and from 0.386 to 0.394 (seeds 9001, 9002).
+`roamlink-sim-v2` had late frames in 10 of the first 1,000 seeds with steps, and in 3 of 1,000 without, while that core was being built.
 
 ## What failed
 
@@ -47,6 +47,7 @@ It drops 4% more timely packets with steps, and 3% more without. At scale 0.0125
   offset of a new route, the idle RTT, or the restart at a jump of the servers' offset, 10, 9 and 8 were. All stay.
 - **A suspicion on a new route.** Every move to a faster link then lost a round trip of frames.
 - **The filter's base delay for the limit.** The filter explains a step as a shorter base delay, which hid the step and made a suspicion last forever.
+- **A suspicion at any new fastest packet.** With 70 ms of jitter, a call lost 300 ms of frames. The packet must now beat the earlier ones by the margin.
 - **One limit from the fastest packet of all routes.** It dropped 14% more packets with steps.
 
 ## What has no fix
@@ -55,7 +56,7 @@ A step of *s* together with a rise of the inbound delay by *r* gives the timesta
 and audio must continue behind an outbound queue. Frames can then be late by up to *r*, although the delay rose by less than the step. Seed 3207633 has a step of 218 ms and a rise of 211.
 After a silence, the first packet is judged by bounds from before it, so a queue in that one packet suffices (3209030, 3208232). The checker exempts neither.
 
-Of the seed gate's 102 exempt frames, 99 are those of seed 1411120, whose rise exceeds its step.
+Of the seed gate's 102 exempt frames, 99 are those of seed 1411120, whose rise exceeds its step. Release 0.3.0 delivers 42 late frames in that scenario, and its checker counts them as violations.
 
 The late frames without steps that were traced (3400353, 3000200) had 30 to 42 ms of asymmetry in the fastest packets, through a queue in every sample. P2 allows that, but the checker knows only the links' own asymmetry.
 
