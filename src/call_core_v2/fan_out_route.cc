@@ -54,32 +54,34 @@ bool FanOutRoute::request_feedback(const PathSnapshot& path, TimePoint now) {
   return true;
 }
 
-bool FanOutRoute::reserve_probe(Duration interval, TimePoint now) {
-  if (has_queue_ || now - probe_time_ < interval) return false;
-  probe_time_ = now;
-  return true;
+bool FanOutRoute::needs_probe(Duration interval, TimePoint now) const {
+  return !has_queue_ && now - probe_time_ >= interval;
 }
 
-void FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now) {
+std::optional<PathId> FanOutRoute::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   const Feedback& feedback = payload.feedback.value();
   if (payload.is_urgent) {
-    // The end of a talkspurt that is not marked looks the same to the listener.
-    if (now >= settling_time_ && now - send_time_ < kMaxPacketInterval) feedback_deadline_ = now;
-  } else if (!feedback.arrivals.empty() && now >= answer_time_) {
+    // The end of a talkspurt that is not marked looks the same to the listener. A queue explains a
+    // loss, and more requests, copies and probes would lengthen it.
+    if (now < settling_time_ || now - send_time_ >= kMaxPacketInterval || has_queue_)
+      return std::nullopt;
+    avoid_hop(now);
+    return path_;
+  }
+  if (!feedback.arrivals.empty() && now >= answer_time_) {
     confirmation_time_ = now;
     feedback_deadline_ = kNever;
     if (now >= settling_time_ && feedback.packing_slack == Duration{} && !is_congested_)
       avoid_hop(now);
   }
+  return std::nullopt;
 }
 
-std::optional<PathId> FanOutRoute::poll_failure(TimePoint now) {
-  if (now < feedback_deadline_) return std::nullopt;
+void FanOutRoute::advance(TimePoint now) {
+  if (now < feedback_deadline_) return;
   feedback_deadline_ = kNever;
-  // A queue explains a loss, and more requests, copies and probes would lengthen it.
-  if (has_queue_) return std::nullopt;
-  avoid_hop(now);
-  return path_;
+  // The path is not in doubt, because the feedback itself may be lost at a failed relay.
+  if (!has_queue_) avoid_hop(now);
 }
 
 void FanOutRoute::avoid_hop(TimePoint now) {

@@ -18,14 +18,15 @@ class FanOutRoute {
   void record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now);
   /// Returns whether the next packet must request feedback, and records that it does.
   [[nodiscard]] bool request_feedback(const PathSnapshot& path, TimePoint now);
-  /// Returns whether the path has had no probe within `interval` of this talkspurt, and records
-  /// one.
-  [[nodiscard]] bool reserve_probe(Duration interval, TimePoint now);
+  /// Returns whether the path has had no probe in this talkspurt, or within `interval`.
+  [[nodiscard]] bool needs_probe(Duration interval, TimePoint now) const;
+  void record_probe(TimePoint now) { probe_time_ = now; }
+  /// Returns the path of the last packet if the listener misses frames, and avoids its hop.
   /// Precondition: `payload` has feedback.
-  void handle_feedback(const RealtimePayload& payload, TimePoint now);
-  /// Returns the path of the last packet, once, if the listener misses frames. Its hop is avoided
-  /// from then on.
-  [[nodiscard]] std::optional<PathId> poll_failure(TimePoint now);
+  [[nodiscard]] std::optional<PathId> handle_feedback(const RealtimePayload& payload,
+                                                      TimePoint now);
+  /// Avoids a hop for which requested feedback is overdue.
+  void advance(TimePoint now);
 
  private:
   struct Hop {

@@ -117,6 +117,12 @@ void GroupSender::request_probe(LinkId link, ServerId relay) {
     entry->second.request_probe(relay);
 }
 
+bool GroupSender::reserve_probe(TimePoint now) {
+  if (!is_request_due(kPrimaryRequestInterval, now - listener_probe_time_)) return false;
+  listener_probe_time_ = now;
+  return true;
+}
+
 PathState GroupSender::get_relay_state(LinkId link, ServerId relay, TimePoint now) const {
   const auto entry = probers_.find(link);
   return entry == probers_.end() ? PathState::kUnvalidated : entry->second.get_state(relay, now);

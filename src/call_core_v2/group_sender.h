@@ -41,6 +41,8 @@ class GroupSender {
   void add_packet(ByteView packet, const Destination& destination, TimePoint now);
   /// Checks `relay` with the next packets on `link`, because a listener of it misses frames.
   void request_probe(LinkId link, ServerId relay);
+  /// Returns whether a listener may probe its own path now. One may in each request interval.
+  [[nodiscard]] bool reserve_probe(TimePoint now);
   /// Returns what the probes have shown.
   [[nodiscard]] PathState get_relay_state(LinkId link, ServerId relay, TimePoint now) const;
 
@@ -78,6 +80,7 @@ class GroupSender {
   std::map<LinkId, RelayProber> probers_;
   std::vector<Body> bodies_;
   std::vector<Request> requests_;
+  TimePoint listener_probe_time_ = kDistantPast;
   std::uint16_t stream_ = 0;
   std::uint32_t sequence_ = 0;
 };

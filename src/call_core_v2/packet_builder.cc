@@ -426,7 +426,7 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   const std::optional<bool> needs_recent_proof =
       paths_.record_shared_packet(path.id, media.realtime_number.value(), now);
   if (!needs_recent_proof) return false;
-  check_fan_out(now);
+  fan_out_->advance(now);
   const bool is_avoided = fan_out_->avoids_hop(*copying_relay, relay, now);
   const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
   // A request per relay would lengthen a queue.
@@ -434,9 +434,17 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
       is_avoided || (lacks_slack && !path.is_congested) ? relay : *copying_relay;
   if (is_primary) {
     fan_out_->record_packet(path, first_relay, now);
-    // Only a flow's report shows that the relay can deliver, and ends a handover.
-    if (fan_out_->reserve_probe(*needs_recent_proof ? kMaxRequestInterval : kMaxProbeInterval, now))
-      mark_probe(path.id, now, *needs_recent_proof ? Priority::kRecovery : Priority::kUpkeep);
+    // Only a flow's report shows that the relay can deliver, and ends a handover. The probe leaves
+    // before the request, behind which it would seem to meet a queue.
+    const Duration interval = *needs_recent_proof ? kMaxRequestInterval : kMaxProbeInterval;
+    if (fan_out_->needs_probe(interval, now) && group.reserve_probe(now)) {
+      fan_out_->record_probe(now);
+      DatagramBuffer buffer;
+      if (const auto probe = build_media_packet(
+              path, {.traffic_class = TrafficClass::kCheck, .fields = {.requests_report = true}},
+              buffer, now))
+        links_.get_egress(path.link).send_datagram(*probe, Priority::kRecovery, now);
+    }
   }
   group.add_packet(
       media.packet,
@@ -446,12 +454,7 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
 
 void PacketBuilder::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   if (!fan_out_) return;
-  fan_out_->handle_feedback(payload, now);
-  check_fan_out(now);
-}
-
-void PacketBuilder::check_fan_out(TimePoint now) {
-  const std::optional<PathId> id = fan_out_->poll_failure(now);
+  const std::optional<PathId> id = fan_out_->handle_feedback(payload, now);
   const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
   if (!path) return;
   links_.get_group_sender().request_probe(path->link, std::get<ServerId>(path->far_end));

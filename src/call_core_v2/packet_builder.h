@@ -168,8 +168,6 @@ class PacketBuilder final : public PacketSource {
   /// Returns false if the link has no copying relay.
   bool send_shared_packet(const PathSnapshot& path, const Media& media, const CallState& call,
                           bool is_primary, TimePoint now);
-  /// Has the path of the shared packets checked if the listener misses them.
-  void check_fan_out(TimePoint now);
   bool send_media(const PathSnapshot& path, const Media& media, TimePoint now);
 
   const CoreContext& context_;

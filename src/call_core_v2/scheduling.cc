@@ -98,8 +98,9 @@ class PathSelection {
     if (current == nullptr || !current->may_send_media) return best;
     if (suspect_time != kNever && !has_answered(*current, suspect_time)) {
       // The link, the relay or the listener may have failed, and only an answer tells which.
-      const PathSnapshot* answered =
-          find_best([&](const PathSnapshot& path) { return has_answered(path, suspect_time); });
+      const PathSnapshot* answered = find_best([&](const PathSnapshot& path) {
+        return has_answered(path, suspect_time) && get_health(path) != Health::kUnshared;
+      });
       if (answered != nullptr) return answered;
       if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
@@ -312,6 +313,10 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   if (needs.is_emergency || has_room || !tuning.pairs_frames ||
       needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
+  // Single frames nearly double the bytes of a fan-out, and a queue inflates the measured jitter.
+  if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed && primary.is_congested &&
+      needs.deadline - primary.base_delay >= needs.frame_interval)
+    return 2;
   Duration slack = needs.deadline - primary.base_delay - kPackingReserve -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack.

@@ -11,12 +11,11 @@ constexpr ServerId kOtherRelay{3};
 
 class FanOutRouteTest : public testing::Test {
  protected:
-  /// Sends a packet every 40 ms, and returns the first failure.
-  std::optional<PathId> talk(Duration duration, bool is_answered,
-                             ServerId first_relay = kCopyingRelay) {
+  /// Sends a packet every 40 ms.
+  void talk(Duration duration, bool is_answered, ServerId first_relay = kCopyingRelay) {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 40ms) {
       const bool requests_feedback = route_.request_feedback(path_, now_);
-      if (const std::optional<PathId> failure = route_.poll_failure(now_)) return failure;
+      route_.advance(now_);
       route_.record_packet(path_, first_relay, now_);
       if (now_ >= answer_time_) {
         report_arrival(30ms);
@@ -25,21 +24,20 @@ class FanOutRouteTest : public testing::Test {
       if (requests_feedback && is_answered)
         answer_time_ = std::min(answer_time_, now_ + 2 * path_.base_delay);
     }
-    return std::nullopt;
   }
 
   void report_arrival(Duration slack) {
     RealtimePayload payload;
     payload.feedback.emplace().arrivals.emplace_back();
     payload.feedback->packing_slack = slack;
-    route_.handle_feedback(payload, now_);
+    EXPECT_EQ(route_.handle_feedback(payload, now_), std::nullopt);
   }
 
-  void report_overdue_frame() {
+  std::optional<PathId> report_overdue_frame() {
     RealtimePayload payload;
     payload.is_urgent = true;
     payload.feedback.emplace();
-    route_.handle_feedback(payload, now_);
+    return route_.handle_feedback(payload, now_);
   }
 
   PathSnapshot path_{.id = PathId{7}, .far_end = kListenerRelay, .base_delay = 50ms};
@@ -49,12 +47,12 @@ class FanOutRouteTest : public testing::Test {
 };
 
 TEST_F(FanOutRouteTest, KeepsAHopThatFeedbackConfirms) {
-  EXPECT_EQ(talk(10s, true), std::nullopt);
+  talk(10s, true);
   EXPECT_FALSE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_));
 }
 
 TEST_F(FanOutRouteTest, AvoidsAHopThatNeverDelivers) {
-  EXPECT_EQ(talk(300ms, false), path_.id);
+  talk(300ms, false);
   EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kOtherRelay, now_));
   EXPECT_TRUE(route_.avoids_hop(kOtherRelay, kListenerRelay, now_));
   EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_ + 5s));
@@ -63,26 +61,23 @@ TEST_F(FanOutRouteTest, AvoidsAHopThatNeverDelivers) {
 
 TEST_F(FanOutRouteTest, OverdueFrameIsAFailureAtOnce) {
   talk(1s, true);
-  report_overdue_frame();
-  EXPECT_EQ(route_.poll_failure(now_), path_.id);
-  EXPECT_EQ(route_.poll_failure(now_), std::nullopt);
+  EXPECT_EQ(report_overdue_frame(), path_.id);
+  EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_));
 }
 
 TEST_F(FanOutRouteTest, IgnoresAnOverdueFrameOfAnEarlierHopOrAfterTheTalkspurt) {
   talk(1s, true);
   talk(80ms, true, kOtherRelay);
-  report_overdue_frame();
-  EXPECT_EQ(talk(1s, true, kOtherRelay), std::nullopt);
+  EXPECT_EQ(report_overdue_frame(), std::nullopt);
+  talk(1s, true, kOtherRelay);
   now_ += 150ms;
-  report_overdue_frame();
-  EXPECT_EQ(route_.poll_failure(now_), std::nullopt);
+  EXPECT_EQ(report_overdue_frame(), std::nullopt);
 }
 
 TEST_F(FanOutRouteTest, AvoidsAHopWithWhichFramesAreLate) {
   talk(1s, true);
   report_arrival(0ms);
   EXPECT_TRUE(route_.avoids_hop(kCopyingRelay, kListenerRelay, now_));
-  EXPECT_EQ(route_.poll_failure(now_), std::nullopt);
 }
 
 }  // namespace
