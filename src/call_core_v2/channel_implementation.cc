@@ -262,6 +262,7 @@ bool Channel::Implementation::needs_review(TimePoint now) const {
   if (receiver_.needs_check() && !liveness_.has_check()) return true;
   return submit_time_ > review_time_ &&
          (now - review_time_ >= kReviewInterval || !liveness_.has_confirmed_path() ||
+          links_.get_group_sender().has_failure_since(review_time_) ||
           link_signature_ != compute_signature(links_.get_snapshots()));
 }
 

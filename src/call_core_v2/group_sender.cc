@@ -128,6 +128,11 @@ PathState GroupSender::get_relay_state(LinkId link, ServerId relay, TimePoint no
   return entry == probers_.end() ? PathState::kUnvalidated : entry->second.get_state(relay, now);
 }
 
+bool GroupSender::has_failure_since(TimePoint time) const {
+  return std::ranges::any_of(
+      probers_, [time](const auto& entry) { return entry.second.get_failure_time() >= time; });
+}
+
 void GroupSender::remove_link(LinkId link) {
   probers_.erase(link);
   std::erase_if(requests_, [link](const Request& request) { return request.link == link; });

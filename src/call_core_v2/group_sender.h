@@ -45,6 +45,8 @@ class GroupSender {
   [[nodiscard]] bool reserve_probe(TimePoint now);
   /// Returns what the probes have shown.
   [[nodiscard]] PathState get_relay_state(LinkId link, ServerId relay, TimePoint now) const;
+  /// Returns whether a relay has failed at `time` or later.
+  [[nodiscard]] bool has_failure_since(TimePoint time) const;
 
   void remove_link(LinkId link);
   void flush_packets(TimePoint now);

@@ -33,6 +33,9 @@ class RelayProber final : public FlowObserver {
   void reject_copying_relay(TimePoint now);
   [[nodiscard]] PathState get_state(ServerId relay, TimePoint now) const;
 
+  /// Returns when `get_state` last became `kFailed` for some relay, or was confirmed to be.
+  [[nodiscard]] TimePoint get_failure_time() const { return failure_time_; }
+
   /// Records that a packet goes to a listener of `relay`.
   void record_use(ServerId relay, TimePoint now);
   /// Makes the next `send_probes` probe `relay`, unless a probe to it is in flight.
@@ -73,6 +76,7 @@ class RelayProber final : public FlowObserver {
   TimePoint probe_time_ = kDistantPast;  ///< Of the last one that was not requested.
   /// When a relay last failed while no other one answered, so that all count as failed.
   TimePoint silence_time_ = kDistantPast;
+  TimePoint failure_time_ = kDistantPast;
   TimePoint answered_send_time_ = kDistantPast;
   TimePoint answer_time_ = kDistantPast;  ///< Of any relay.
 };
