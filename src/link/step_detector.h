@@ -17,7 +17,7 @@ class StepDetector {
     const Duration previous_delay = std::exchange(last_delay_, extra_delay);
     const Duration tolerance = std::max(kMinTolerance, kJitterFactor * jitter);
     if (extra_delay - previous_delay > kMinStep && previous_delay <= tolerance) {
-      step_ = {send_time, extra_delay, tolerance};
+      step_ = {send_time, extra_delay, std::max(tolerance, extra_delay / kStepToleranceDivisor)};
     } else if (step_ && std::chrono::abs(extra_delay - step_->delay) > step_->tolerance) {
       step_.reset();
     }
@@ -42,6 +42,8 @@ class StepDetector {
   /// The baselines of several relays differ by a few milliseconds.
   static constexpr Duration kMinTolerance = 6ms;
   static constexpr int kJitterFactor = 3;
+  /// The baseline of a relay that is first used after the step is only an estimate.
+  static constexpr int kStepToleranceDivisor = 5;
 
   Duration last_delay_{};
   std::optional<Step> step_;

@@ -92,7 +92,8 @@ class FanOutTest : public testing::Test {
 
 TEST_F(FanOutTest, ListenersGetTheSameCiphertextAndEveryFrame) {
   const std::vector<Bytes> bodies = speak(100);
-  EXPECT_GE(bodies.size(), 50);
+  EXPECT_GE(bodies.size(), 34) << "a packet has at most three frames";
+  EXPECT_EQ(count_unshared_media_packets(), 0);
   for (const LocalNetwork::Transit& transit : network.history) {
     if (const std::optional<SharedPacket> packet = decode_shared_packet(transit.datagram.payload))
       EXPECT_THAT(bodies, Contains(Bytes(packet->body.begin(), packet->body.end())));

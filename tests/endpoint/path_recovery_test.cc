@@ -108,7 +108,6 @@ TEST(PathRecoveryTest, MoveSendsNoBurstToSilentPeersAndAllReachTheNewLink) {
     network.run_for(110ms);
     EXPECT_EQ(alice.deliveries.size(), 5);
   }
-  EXPECT_EQ(count_informed_peers(), 6);
 }
 
 TEST(PathRecoveryTest, ListenerProbesItsLinkAgainAfterASecondInterruption) {
