@@ -406,7 +406,9 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   if (!is_complete && !newest.ends_talkspurt && now < due_time)
     return {.action = FramePlan::Action::kWait, .send_time = due_time};
 
-  const Duration time_left = newest.submit_time + needs.deadline - now;
+  // The wait for a frame that never came is no reason to drop the others on an estimate.
+  const Duration time_left =
+      newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
   const Duration delay = needs.is_emergency ? primary.base_delay : predict_min_delay(primary);
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
