@@ -147,7 +147,7 @@ void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot&
       if (liveness_.is_in_doubt() && path.kind == v2::PathKind::kRelayed) return;
       [[fallthrough]];
     case DueField::kCandidates:
-      if (may_announce_candidates()) state_.attach_candidates(payload);
+      if (may_announce_candidates(now)) state_.attach_candidates(payload);
       return;
     case DueField::kCallList:
       return state_.attach_call_list(payload);
@@ -193,10 +193,18 @@ void Channel::Implementation::assess_delays(TimePoint now) {
                      std::ranges::any_of(paths_.get_snapshots(now), is_timely);
 }
 
-bool Channel::Implementation::may_announce_candidates() const {
+bool Channel::Implementation::needs_direct_standby(TimePoint now) const {
+  const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
+  if (links.empty() || !is_talking(now)) return false;
+  const v2::LinkSnapshot& link = links.front();
+  return link.uplink.is_fresh && !link.uplink.is_congested && !link.downlink.is_congested &&
+         now - link.move_time >= v2::kMeasuredMoveAge;
+}
+
+bool Channel::Implementation::may_announce_candidates(TimePoint now) const {
   // Voice reaches a new link through the relays, but files name it.
   const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
-  return has_transfers_ || links.empty() ||
+  return has_transfers_ || links.empty() || needs_direct_standby(now) ||
          !(links.front().uplink.is_congested || links.front().uplink.is_settling);
 }
 
@@ -214,8 +222,8 @@ std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint no
       !calls_.is_empty() && (receiver_.needs_check() || !clock_.get_clock().is_bounded());
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
   // The candidates of a silent connection wait for its next keepalive.
-  if (!state_.has_due_candidates() || !may_announce_candidates()) return std::nullopt;
-  if (has_transfers_ || has_distant_link()) return Priority::kRecovery;
+  if (!state_.has_due_candidates() || !may_announce_candidates(now)) return std::nullopt;
+  if (has_transfers_ || has_distant_link() || needs_direct_standby(now)) return Priority::kRecovery;
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 

@@ -56,7 +56,9 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
   void mark_due_checks(TimePoint now);
   [[nodiscard]] v2::Liveness::Demand get_demand(TimePoint now) const;
   [[nodiscard]] std::optional<v2::Priority> get_check_priority(TimePoint now) const;
-  [[nodiscard]] bool may_announce_candidates() const;
+  /// Returns whether voice has found room on its link, and so seeks a path that needs no server.
+  [[nodiscard]] bool needs_direct_standby(TimePoint now) const;
+  [[nodiscard]] bool may_announce_candidates(TimePoint now) const;
   /// Returns whether a link is so far from the pool that a like link of the peer needs its address.
   [[nodiscard]] bool has_distant_link() const;
   [[nodiscard]] bool is_talking(TimePoint now) const { return now - talk_time_ < kVoiceDuration; }

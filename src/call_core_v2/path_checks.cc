@@ -178,7 +178,7 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
   }
   if (situation.search_time != kNever && request_time < situation.primary->suspect_time &&
       metrics_.is_link_up(path.link)) {
-    return situation.search_time;
+    return situation.primary->suspect_time + kRescueDelay;
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
   const Path* primary = situation.primary;

@@ -87,7 +87,8 @@ bool PathMetrics::is_crowded(TimePoint now) const {
          std::ranges::any_of(links_.get_snapshots(), [now](const LinkSnapshot& link) {
            return link.role <= LinkRole::kStandby && link.state == LinkState::kUp &&
                   (link.uplink.is_congested || link.downlink.is_congested ||
-                   now - link.move_time < kCrowdedMoveAge);
+                   now - link.move_time <
+                       (link.uplink.is_fresh ? kMeasuredMoveAge : kCrowdedMoveAge));
          });
 }
 

@@ -15,6 +15,9 @@ namespace roamlink::v2 {
 /// A direct path that is this much faster than a relayed one is preferred also on a contended link.
 inline constexpr Duration kDecisiveDelayGain = 20ms;
 
+/// Voice that has met no queue for this long after a move shows that the new link has room.
+inline constexpr Duration kMeasuredMoveAge = 600ms;
+
 enum class PathState : std::uint8_t {
   kUnvalidated,  ///< Relayed and not in use, or direct without a lease.
   kValidating,   ///< The first request is not yet answered, and not overdue.
