@@ -86,7 +86,16 @@ bool FileChannel::poll_path_change(TimePoint now) {
   return std::exchange(path_hash_, hash) != hash;
 }
 
-bool FileChannel::has_file_path(TimePoint now) { return !select_options(now).empty(); }
+bool FileChannel::has_file_path(TimePoint now) {
+  // A gateway forwards no file bytes on a metered uplink.
+  const auto is_refused = [](const LinkCandidates* link) {
+    return link != nullptr && is_gateway_link(link->id) && link->is_metered;
+  };
+  return std::ranges::any_of(select_options(now), [&](const Option& option) {
+    return !is_refused(&context_.links.find_link(option.path.local_link)->candidates) &&
+           !is_refused(paths_.get_peer_candidates().find_link(option.path.remote_link));
+  });
+}
 
 std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   absl::erase_if(usages_, [now](const auto& entry) {

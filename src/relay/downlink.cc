@@ -85,7 +85,8 @@ DownlinkState Downlink::get_state(const Binding& preferred, const Packet& packet
 Downlink::Selection Downlink::select_links(const Packet& packet, const Context& context) const {
   const std::span<Binding*> bindings = context.bindings;
   const TimePoint now = context.now;
-  if (!packet.is_realtime()) {
+  // The sender of transfer control cannot tell which link works, since no report answers it.
+  if (!packet.is_realtime() && (packet.has_media() || !packet.header)) {
     const auto named = std::ranges::find(bindings, packet.delivery.link, &Binding::link);
     return named == bindings.end() ? Selection{} : Selection{{*named}};
   }
