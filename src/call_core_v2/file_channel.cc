@@ -144,6 +144,7 @@ FileChannel::Options FileChannel::select_options(TimePoint now) {
       add_option(path, peer.find_link(path.remote_link.value_or(LinkId{})), options, now);
       continue;
     }
+    if (!context_.links.find_link(path.link)->reaches_pool()) continue;
     for (const LinkCandidates& remote : peer.links) {
       if (!remote.is_silent && is_bound_at(remote, *relay)) add_option(path, &remote, options, now);
     }

@@ -13,6 +13,8 @@ constexpr Duration kRelayStateLifetime = 60s;
 constexpr Duration kAssumedPacketInterval = 20ms;
 // A larger rise of the least RTT is a new route.
 constexpr Duration kRouteChangeRtt = 4ms;
+// Longer than a burst of other traffic.
+constexpr Duration kMinPlateauDuration = 500ms;
 // For the timers of the sender's application and of the relay.
 constexpr Duration kTimerMargin = 4ms;
 // A sleeping radio needs this long to send its first packet.
@@ -114,6 +116,16 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   }
   add_uplink_sample(send_time, extra_delay, has_voice, now);
   uplink_.record_delivery(sent_count, received_count, now);
+  if (adopt_longer_route(uplink_, now)) uplinks_.clear();
+}
+
+bool LinkMonitor::adopt_longer_route(LinkEstimator& estimator, TimePoint now) {
+  if (!home_rtt_ || now - kMinPlateauDuration < estimator.get_step_time()) return false;
+  const Duration delay = estimator.get_limit(now).queue_delay;
+  route_rtt_ += delay;
+  *home_rtt_ += delay;
+  estimator = LinkEstimator();
+  return true;
 }
 
 Duration LinkMonitor::estimate_uplink_queue(const Uplink& uplink, Duration rtt,
@@ -146,6 +158,9 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   downlink_.record_delivery(arrival.sent_count, 1, now);
   if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
     request_reports(now);
+  if (adopt_longer_route(downlink_, now)) {
+    for (RelayStream& each : streams_) each.restart_baseline();
+  }
   if (!has_voice) return;
   const bool expects_next = role_ == LinkRole::kPreferred && trailer.fields.interval > Duration{};
   stream.set_overdue_time(expects_next ? now + trailer.fields.interval + get_overdue_margin(limit)
@@ -155,19 +170,23 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
   min_downlink_queue_ = reachability.min_downlink_queue;
-  if (reachability.sample_send_time != proof_send_time_ && !health_.has_timeout())
-    poll_time_ = kNever;
-  proof_send_time_ = reachability.sample_send_time;
-  if (std::exchange(proof_time_, reachability.sample_send_time) != proof_time_) {
-    for (RelayStream& stream : streams_) {
-      if (stream.get_arrival_time() > proof_time_)
-        stream.limit_delay(reachability.queueing_delay, stream.get_arrival_time());
-    }
+  const Duration previous_rtt = home_rtt_.value_or(Duration::max() / 2) - route_rtt_;
+  if (reachability.min_server_rtt > previous_rtt + kRouteChangeRtt) {
+    route_rtt_ = {};
+    restart_baselines();
   }
-  const std::optional<Duration> previous_rtt = home_rtt_;
-  home_rtt_ = reachability.server_rtt ? std::optional(reachability.min_server_rtt) : std::nullopt;
-  if (!previous_rtt || (home_rtt_ && *home_rtt_ <= *previous_rtt + kRouteChangeRtt)) return;
-  restart_baselines();
+  if (reachability.sample_send_time != proof_time_) handle_proof(reachability);
+  home_rtt_ = reachability.server_rtt ? std::optional(reachability.min_server_rtt + route_rtt_) : std::nullopt;
+}
+
+void LinkMonitor::handle_proof(const LinkReachability& reachability) {
+  proof_time_ = reachability.sample_send_time;
+  if (!health_.has_timeout()) poll_time_ = kNever;
+  route_rtt_ = std::clamp(reachability.queueing_delay, Duration{}, route_rtt_);
+  for (RelayStream& stream : streams_) {
+    if (stream.get_arrival_time() > proof_time_)
+      stream.limit_delay(reachability.queueing_delay - route_rtt_, stream.get_arrival_time());
+  }
 }
 
 void LinkMonitor::restart_baselines() {

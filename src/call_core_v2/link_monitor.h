@@ -118,11 +118,15 @@ class LinkMonitor {
   [[nodiscard]] Duration compute_cost(const LinkSnapshot& snapshot, TimePoint now) const;
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
+  void handle_proof(const LinkReachability& reachability);
   void schedule_poll(TimePoint time);
   /// Returns the part of `rtt` that only a queue on the uplink explains. A baseline that starts
   /// within a standing queue would not show it.
   [[nodiscard]] Duration estimate_uplink_queue(const Uplink& uplink, Duration rtt,
                                                TimePoint now) const;
+  /// Takes the queue of `estimator` for a longer route if it came at once and has stayed constant.
+  /// Returns whether it did. The caller then restarts the baselines of that direction.
+  bool adopt_longer_route(LinkEstimator& estimator, TimePoint now);
   void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
 
   const LocalLink& link_;
@@ -132,6 +136,8 @@ class LinkMonitor {
   std::vector<Uplink> uplinks_;
   absl::InlinedVector<RelayStream, 3> streams_;
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
+  /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
+  Duration route_rtt_{};
   Duration min_downlink_queue_{};     ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
@@ -147,7 +153,6 @@ class LinkMonitor {
   /// and until when. Other packets also arrive after a NAT rebind, which leaves the bindings stale.
   TimePoint poll_time_ = kNever;
   TimePoint poll_end_time_ = kDistantPast;
-  TimePoint proof_send_time_ = kDistantPast;  ///< Of the last request that was answered.
   TimePoint next_poll_time_ = kDistantPast;   ///< The earliest that the rate limit allows.
 };
 

@@ -229,6 +229,36 @@ TEST_F(LinkMonitorTest, LongerRouteIsNoQueueOnceProofsShowIt) {
   EXPECT_LT(get_snapshot().uplink.queue_delay, 1ms);
 }
 
+TEST_F(LinkMonitorTest, DelayThatRisesAtOnceAndStaysConstantBecomesBaseDelay) {
+  receive_voice(2s);
+  receive_voice(2s, 30ms);
+
+  EXPECT_FALSE(get_snapshot().downlink.is_congested);
+  EXPECT_EQ(get_snapshot().downlink.level, 1);
+  EXPECT_NEAR(to_milliseconds(get_snapshot().base_delay), 40, 1);
+
+  answer_proof();
+  EXPECT_EQ(get_snapshot().base_delay, kBaseDelay);
+}
+
+TEST_F(LinkMonitorTest, DelayThatGrowsPacketByPacketStaysAQueue) {
+  receive_voice(2s);
+  for (Duration delay = 5ms; delay < 30ms; delay += 5ms) receive_voice(kFrameInterval, delay);
+  receive_voice(2s, 30ms);
+
+  EXPECT_GT(get_snapshot().downlink.queue_delay, 25ms);
+  EXPECT_EQ(get_snapshot().base_delay, kBaseDelay);
+}
+
+TEST_F(LinkMonitorTest, ForwardedMediaYieldsBeforeTheUplinkHasAShortage) {
+  receive_flow_reports(1s, 0ms);
+  for (Duration delay = 5ms; delay < 150ms; delay += 5ms) receive_flow_reports(40ms, delay);
+  EXPECT_LT(get_snapshot().uplink.level, 0);
+
+  monitor_.record_forwarded_media(now_);
+  EXPECT_EQ(get_snapshot().uplink.level, 0);
+}
+
 TEST_F(LinkMonitorTest, CountsLossFromTheTrailers) {
   for (int index = 0; index < 200; ++index) {
     receive_voice(3 * kFrameInterval);
