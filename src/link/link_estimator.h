@@ -86,6 +86,8 @@ class LinkEstimator {
   /// Slows the increase of the level, as a delayed packet does.
   void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
+  /// See `StepDetector::get_step_time`.
+  [[nodiscard]] TimePoint get_step_time() const { return steps_.get_step_time(); }
 
  private:
   /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
