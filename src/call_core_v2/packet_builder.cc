@@ -384,6 +384,7 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
                   .is_emergency = is_emergency,
                   .allows_long_timeout = call->entry.options.deadline > kDefaultFrameDeadline},
       .fields = {paths_.needs_report(path.id, is_primary, now), packet.next_interval}};
+  if (has_direct_primary) media.options.primary_link = primary->remote_link.value_or(LinkId{});
   paths_.set_has_long_deadline(media.options.allows_long_timeout);
   DatagramBuffer buffer;
   if (path.kind != PathKind::kRelayed) {

@@ -98,6 +98,7 @@ Downlink::Selection Downlink::select_links(const Packet& packet, const Context& 
   if (state == DownlinkState::kConfirmed) {
     const FlowOptions& options = packet.delivery.options;
     if (second->hop->get_rank() > LinkRank::kStandby || !packet.has_media()) return {{preferred}};
+    if (options.is_copy && options.primary_link != preferred->link) return {{preferred}};
     if (options.is_copy && is_deliverable(*second, packet, now)) return {{second}};
     if (status_.has_copy_standby || options.is_emergency) return {{preferred, second}};
     return {{preferred}, second};

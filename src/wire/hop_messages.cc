@@ -112,7 +112,7 @@ void encode_long_packet(const LongFlowPacket& packet, ByteWriter& writer) {
   writer.write(packet.hop);
   write_fields(packet.fields, to_underlying(packet.traffic_class), writer);
   writer.write(packet.time_wrap_count);
-  write_link_pair(packet.sender_link, packet.file_link, writer);
+  write_link_pair(packet.sender_link, packet.options.is_copy ? packet.options.primary_link : packet.file_link, writer);
   writer.write(select_bit(packet.options.is_copy, kIsCopy) |
                    select_bit(packet.options.is_emergency, kIsEmergency) |
                    select_bit(packet.options.allows_long_timeout, kAllowsLongTimeout) |
@@ -138,6 +138,7 @@ LongFlowPacket decode_long_packet(ByteReader& reader) {
   packet.options = {.is_copy = (options & kIsCopy) != 0,
                     .is_emergency = (options & kIsEmergency) != 0,
                     .allows_long_timeout = (options & kAllowsLongTimeout) != 0};
+  if (packet.options.is_copy) packet.options.primary_link = std::exchange(packet.file_link, {});
   if ((options & kHasHandover) != 0) {
     packet.handover = {reader.read<LinkMask>(), read_unanswered_age(reader)};
   }

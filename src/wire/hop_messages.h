@@ -59,6 +59,7 @@ struct FlowOptions {
   bool is_copy = false;
   bool is_emergency = false;
   bool allows_long_timeout = false;
+  LinkId primary_link{};  ///< With `is_copy`: the listener's link that the original reaches.
 
   friend bool operator==(const FlowOptions&, const FlowOptions&) = default;
 };

@@ -154,8 +154,10 @@ TEST_F(HopTest, CopiesToTheStandbyIfItTakesCopiesOrTheCallIsAnEmergency) {
   confirm_links();
   flow_.options = {.is_emergency = true};
   EXPECT_THAT(send_voice().links, UnorderedElementsAre(kWifi, kCellular));
-  flow_.options = {.is_copy = true};
+  flow_.options = {.is_copy = true, .primary_link = kWifi};
   EXPECT_THAT(send_voice().links, ElementsAre(kCellular));
+  flow_.options = {.is_copy = true, .primary_link = kCellular};
+  EXPECT_THAT(send_voice().links, ElementsAre(kWifi));
   flow_.options = {};
   report_.status.has_copy_standby = true;
   report_link(kWifi);
