@@ -30,7 +30,8 @@ constexpr Duration kRescueDelay = 50ms;
 // Of `InjectedDefects::checks_all_pairs`.
 constexpr Duration kAllPairsInterval = 2500ms;
 // A NAT keeps a mapping for at least this long, so a pair that answered since needs no punching.
-constexpr Duration kMinMappingLifetime = 20s;
+constexpr Duration kMinMappingLifetime = 28s;
+constexpr Duration kMappingRefreshInterval = 22s;
 // A round of challenges has this many, with doubling intervals. Later ones follow `kRetryDelays`.
 constexpr std::uint8_t kRoundSize = kMaxUnansweredCount;
 constexpr std::array<Duration, 6> kRetryDelays{700ms, 2s,  5s,
@@ -76,7 +77,7 @@ PathChecks::Situation PathChecks::assess_situation(TimePoint now) const {
   if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
                                                primary != nullptr && primary->is_in_doubt() &&
                                                !metrics_.is_link_congested(primary->link)) {
-    situation.search_time = primary->suspect_time + kRescueDelay;
+    situation.search_time = primary->suspect_time + 2 * kRescueDelay;
     situation.needs_direct_path |= now >= situation.search_time;
   }
   return situation;
@@ -101,7 +102,7 @@ void PathChecks::plan_checks(TimePoint now) {
     }
   }
   if (situation.search_time > now) timeout_ = std::min(timeout_, situation.search_time);
-  if (demand_.activity != Activity::kIdle) plan_exploration(now);
+  if (demand_.activity != Activity::kIdle) plan_exploration(situation);
   if (due_checks_.empty() && !situation.had_media) due_checks_.shrink_to_fit();
 }
 
@@ -169,10 +170,11 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
         metrics_.find_relayed_path(path.link, situation.now) != &path) {
       return kNever;
     }
-    return request_time +
-           std::clamp(outage / 4,
-                      situation.is_crowded ? kMinCrowdedProbeInterval : kMinProbeInterval,
-                      kMaxProbeInterval);
+    // The primary's frames find the end of an outage sooner than any probe.
+    const bool can_wait = situation.is_crowded || path.state == PathState::kFailed;
+    return request_time + std::clamp(outage / 4,
+                                     can_wait ? kMinCrowdedProbeInterval : kMinProbeInterval,
+                                     kMaxProbeInterval);
   }
   if (situation.search_time != kNever && request_time < situation.primary->suspect_time &&
       metrics_.is_link_up(path.link)) {
@@ -207,8 +209,8 @@ bool PathChecks::has_unmeasured_files(const Path& relayed, TimePoint request_tim
 }
 
 TimePoint PathChecks::get_challenge_time(const Path& path, const Situation& situation) const {
-  if (path.is_triggered &&
-      (!situation.is_crowded || path.kind == PathKind::kLocal || is_needed(path, situation)))
+  if (path.is_triggered && (!metrics_.is_crowded(situation.now) || path.kind == PathKind::kLocal ||
+                            is_needed(path, situation)))
     return situation.now;
   if (demand_.activity == Activity::kIdle) return kNever;
   if (path.challenge_count == 0 && path.has_lease(situation.now))
@@ -241,14 +243,19 @@ TimePoint PathChecks::get_renewal_time(const Path& path, const Situation& situat
   if (const Path* primary = situation.primary; demand_.activity == Activity::kTalking &&
                                                primary != nullptr && primary->is_in_doubt() &&
                                                path.check_time < primary->suspect_time) {
-    return situation.now;
+    return primary->suspect_time + kRescueDelay;
   }
   // Media on other paths suspends this one until it answers again.
   if (demand_.has_media() && !metrics_.is_ready(path, situation.now)) {
     const Path* primary = situation.primary;
-    if (demand_.activity == Activity::kTransferring || situation.relays_files ||
-        primary == nullptr || situation.lacks_working_primary ||
-        (!is_timely(*primary) && is_timely(path))) {
+    if (demand_.activity == Activity::kTransferring && !situation.relays_files) {
+      // Files that have not used the path lately have chosen others.
+      const bool has_files =
+          path.traffic && situation.now - path.traffic->media_time < kAdoptionInterval;
+      time =
+          std::min(time, path.check_time + (has_files ? kMinProbeInterval : 2 * kAdoptionInterval));
+    } else if (situation.relays_files || primary == nullptr || situation.lacks_working_primary ||
+               (!is_timely(*primary) && is_timely(path))) {
       time = std::min(time, path.check_time + kMinProbeInterval);
     } else if (is_preferable(path, *primary, situation.now)) {
       time = std::min(time, path.check_time + kAdoptionInterval);
@@ -317,9 +324,11 @@ bool PathChecks::has_better_pair(const Path& path, const Situation& situation) c
   // Files use all pairs of links, and without relays any of them may be the only one that works.
   const bool is_per_link_pair = situation.needs_direct_path || lacks_timely_relay(path) ||
                                 demand_.activity == Activity::kTransferring;
+  // In silence, one pair on a LAN or mesh is enough, and its renewals replace the keepalives.
+  const bool is_per_link = is_per_link_pair || situation.had_media;
   const auto rank = rank_pair(path, situation.now);
   return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
-    if (other.is_relayed() || other.link != path.link || other.is_in_doubt() ||
+    if (other.is_relayed() || (is_per_link && other.link != path.link) || other.is_in_doubt() ||
         (is_per_link_pair && other.remote_link != path.remote_link)) {
       return false;
     }
@@ -347,22 +356,45 @@ void PathChecks::add_challenge(const Path& path, Priority priority, TimePoint no
     due_checks_.push_back({.path = relayed->id, .priority = priority, .requests_challenge = true});
 }
 
-void PathChecks::plan_exploration(TimePoint now) {
-  if (now < exploration_time_) {
-    timeout_ = std::min(timeout_, exploration_time_);
+void PathChecks::add_spare_check(const Path& path, TimePoint time, Priority priority,
+                                 TimePoint now) {
+  if (time > now) {
+    timeout_ = std::min(timeout_, time);
     return;
   }
+  if (std::ranges::count(due_checks_, path.id, &DueCheck::path) == 0)
+    add_challenge(path, priority, now);
+}
+
+void PathChecks::plan_exploration(const Situation& situation) {
+  const TimePoint now = situation.now;
+  const Path* open = nullptr;     // Has answered last.
+  const Path* untried = nullptr;  // The best with challenges left in its first round.
   const Path* oldest = nullptr;
   for (const Path& path : table_.get_paths()) {
-    if (path.is_relayed() || path.has_lease(now) || !metrics_.is_link_up(path.link)) continue;
+    if (path.is_relayed() || !metrics_.is_link_up(path.link)) continue;
     if (oldest == nullptr || path.check_time < oldest->check_time) oldest = &path;
+    if (path.challenge_count >= kRoundSize) continue;
+    if (now - path.answer_time < kMinMappingLifetime) {
+      if (open == nullptr || path.answer_time > open->answer_time) open = &path;
+    } else if (path.priority != PairPriority::kLow &&
+               (untried == nullptr || rank_pair(path, now) < rank_pair(*untried, now))) {
+      untried = &path;
+    }
   }
-  if (oldest == nullptr) {
-    exploration_time_ = now + kExplorationInterval;
-    timeout_ = std::min(timeout_, exploration_time_);
-  } else if (std::ranges::count(due_checks_, oldest->id, &DueCheck::path) == 0) {
-    add_challenge(*oldest, Priority::kExploration, now);
+  // One pair stays open through its NATs, since without the pool none could be opened.
+  if (open != nullptr) {
+    add_spare_check(*open,
+                    open->challenge_count == 0 ? open->answer_time + kMappingRefreshInterval
+                                               : get_retry_time(*open, situation),
+                    Priority::kUpkeep, now);
+  } else if (untried != nullptr && !situation.is_crowded) {
+    add_spare_check(*untried, get_retry_time(*untried, situation), Priority::kExploration, now);
   }
+  if (oldest == nullptr || oldest->check_time + kExplorationInterval > now)
+    exploration_time_ = std::max(
+        exploration_time_, (oldest == nullptr ? now : oldest->check_time) + kExplorationInterval);
+  if (oldest != nullptr) add_spare_check(*oldest, exploration_time_, Priority::kExploration, now);
 }
 
 }  // namespace roamlink::v2
