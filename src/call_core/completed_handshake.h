@@ -34,6 +34,7 @@ struct CompletedHandshake {
   std::uint64_t features = 0;          ///< The bits that both ends have listed.
   std::optional<ServerId> live_relay;  ///< A home of the peer that answered during the handshake.
   bool is_responder = false;
+  bool has_direct_response = false;  ///< The responder has sent a response without a relay.
 };
 
 }  // namespace roamlink

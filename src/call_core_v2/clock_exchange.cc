@@ -57,6 +57,7 @@ ClockExchange::ClockExchange(const CoreContext& context, DeviceId peer, const Pa
       peer_(peer),
       clock_(context.directory.get_clock(), handshake.paths.send_time),
       is_responder_(handshake.is_responder),
+      has_direct_response_(handshake.has_direct_response),
       response_time_(is_responder_ ? handshake.paths.send_time
                                    : context.input_clock.get_arrival_time(now)) {
   const TimePoint discontinuity_time = context.input_clock.get_discontinuity_time();
@@ -102,13 +103,21 @@ void ClockExchange::record_response(const IncomingPacket& packet, const Realtime
 void ClockExchange::record_handshake_answer(const IncomingPacket& packet,
                                             const RealtimePayload& payload, Duration delay,
                                             PeerTime answer_time, TimePoint now) {
-  if (!is_responder_ || response_time_ == kNever) return;
+  // A response over a LAN may have taken any part of the time of a relayed answer.
+  if (!is_responder_ || response_time_ == kNever || (has_direct_response_ && packet.relay)) return;
   const std::optional<PathId> id =
       packet.source ? paths_.find_reverse_path(packet) : paths_.find_control_path(now);
   const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
   if (!path) return;
   RouteBaseline baseline = make_baseline(*path, packet, payload);
-  // The response went to all links of the initiator, so its route is unknown.
+  // The response went to all links of the initiator, so it may have taken the fastest.
+  for (const LinkCandidates& remote : paths_.get_peer_candidates().links) {
+    for (const LocalLink* local : context_.links.get_links()) {
+      if (remote.pool_delay != Duration{} && local->candidates.pool_delay != Duration{})
+        baseline.max_base_delay =
+            std::min(baseline.max_base_delay, local->candidates.pool_delay + remote.pool_delay);
+    }
+  }
   baseline.route = UINT64_MAX;
   baseline.is_mixed = true;
   baseline.idle_rtt = {};

@@ -49,6 +49,7 @@ class ClockExchange {
   std::uint32_t reported_revision_ = 0;
   std::uint8_t due_report_count_ = 0;
   bool is_responder_;
+  bool has_direct_response_;
   /// When the handshake's response was first sent, or arrived. `kNever` once that is of no use.
   TimePoint response_time_;
 };

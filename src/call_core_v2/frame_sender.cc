@@ -183,6 +183,14 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   }
 }
 
+PathSnapshot FrameSender::include_copy_delay(PathSnapshot primary, TimePoint now) const {
+  if (primary.kind != PathKind::kDirect || primary.has_shortage || plan_.copies.empty())
+    return primary;
+  if (const std::optional<PathSnapshot> copy = paths_.find_snapshot(plan_.copies.front(), now))
+    primary.base_delay = std::max(primary.base_delay, copy->base_delay);
+  return primary;
+}
+
 void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
                                    bool ignores_packing, TimePoint now) {
   FrameList waiting;
@@ -193,7 +201,7 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
   }
   if (waiting.empty()) return;
   const StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
-  const Encoding encoding = select_encoding(primary, needs, tuning_);
+  const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);
   PacketHistory& history = get_stream(call.id).history;
   if (ignores_packing) history.announced_frame_count = 1;
   const FramePlan plan = schedule_frame(waiting, primary, needs, encoding, history, now);

@@ -50,6 +50,9 @@ class FrameSender {
   [[nodiscard]] StreamNeeds get_call_needs(const CallState& call, std::size_t frame_size,
                                            TimePoint now) const;
   void handle_new_primary(std::optional<PathId> previous, TimePoint now);
+  /// Returns a direct `primary` with the delay of its copy, which packing must not make late: a
+  /// radio that holds packets looks like a queue, and then only the copy arrives in time.
+  [[nodiscard]] PathSnapshot include_copy_delay(PathSnapshot primary, TimePoint now) const;
   void send_call_frames(CallState& call, const PathSnapshot& primary, bool ignores_packing,
                         TimePoint now);
   /// Sends `frames` after `repeated_count` of the sent frames before them, if there are that many.

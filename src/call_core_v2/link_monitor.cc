@@ -176,7 +176,8 @@ void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
     restart_baselines();
   }
   if (reachability.sample_send_time != proof_time_) handle_proof(reachability);
-  home_rtt_ = reachability.server_rtt ? std::optional(reachability.min_server_rtt + route_rtt_) : std::nullopt;
+  home_rtt_ = reachability.server_rtt ? std::optional(reachability.min_server_rtt + route_rtt_)
+                                      : std::nullopt;
 }
 
 void LinkMonitor::handle_proof(const LinkReachability& reachability) {

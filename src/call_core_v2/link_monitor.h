@@ -138,7 +138,7 @@ class LinkMonitor {
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
   /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
   Duration route_rtt_{};
-  Duration min_downlink_queue_{};     ///< That the last proof met.
+  Duration min_downlink_queue_{};  ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
   bool is_responsive_ = true;
@@ -153,7 +153,7 @@ class LinkMonitor {
   /// and until when. Other packets also arrive after a NAT rebind, which leaves the bindings stale.
   TimePoint poll_time_ = kNever;
   TimePoint poll_end_time_ = kDistantPast;
-  TimePoint next_poll_time_ = kDistantPast;   ///< The earliest that the rate limit allows.
+  TimePoint next_poll_time_ = kDistantPast;  ///< The earliest that the rate limit allows.
 };
 
 }  // namespace roamlink::v2

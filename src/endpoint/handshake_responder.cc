@@ -140,6 +140,7 @@ void HandshakeResponder::send_response(Entry& entry, const Route& route, TimePoi
                                         TrafficClass::kHandshake, entry.response, now);
     }
   } else {
+    if (entry.handshake) entry.handshake->has_direct_response = true;
     context_.links.get_sink().send_datagram(route, TrafficClass::kHandshake, entry.response);
   }
 }

@@ -112,7 +112,8 @@ void encode_long_packet(const LongFlowPacket& packet, ByteWriter& writer) {
   writer.write(packet.hop);
   write_fields(packet.fields, to_underlying(packet.traffic_class), writer);
   writer.write(packet.time_wrap_count);
-  write_link_pair(packet.sender_link, packet.options.is_copy ? packet.options.primary_link : packet.file_link, writer);
+  write_link_pair(packet.sender_link,
+                  packet.options.is_copy ? packet.options.primary_link : packet.file_link, writer);
   writer.write(select_bit(packet.options.is_copy, kIsCopy) |
                    select_bit(packet.options.is_emergency, kIsEmergency) |
                    select_bit(packet.options.allows_long_timeout, kAllowsLongTimeout) |

@@ -87,16 +87,17 @@ TEST_F(HopMessagesTest, LongFlowPacketsRoundTrip) {
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     now_ += generate_jitter(random_, 1h);
     const Bytes inner = generate_flag() ? generate_frame_packet(generate_below(100)) : Bytes{};
-    const LongFlowPacket packet{generate_value<DeviceId>(),
-                                generate_value<std::uint32_t>(),
-                                generate_value<HopId>(),
-                                generate_fields(),
-                                static_cast<TrafficClass>(generate_below(6)),
-                                generate_link(),
-                                generate_link(),
-                                {generate_flag(), generate_flag(), generate_flag()},
-                                generate_optional(generate_handover()),
-                                inner};
+    LongFlowPacket packet{generate_value<DeviceId>(),
+                          generate_value<std::uint32_t>(),
+                          generate_value<HopId>(),
+                          generate_fields(),
+                          static_cast<TrafficClass>(generate_below(6)),
+                          generate_link(),
+                          generate_link(),
+                          {generate_flag(), generate_flag(), generate_flag()},
+                          generate_optional(generate_handover()),
+                          inner};
+    if (packet.options.is_copy) std::swap(packet.options.primary_link, packet.file_link);
     const ByteView datagram = seal_long_flow_packet(packet, key_, buffer_, now_);
     ASSERT_EQ(datagram.size() + (packet.handover ? 0 : kHandoverSize),
               kLongFlowHeaderSize + inner.size());
