@@ -10,6 +10,13 @@ LinkMask get_link_bit(LinkId link) { return static_cast<LinkMask>(1U << to_under
 
 }  // namespace
 
+namespace {
+
+// A relay drops media that has waited for longer.
+constexpr Duration kMaxHoldDuration = 80ms;
+
+}  // namespace
+
 TimePoint UnansweredMedia::get_end_time(Duration base_rtt) const {
   if (is_empty()) return kNever;
   const bool is_extended = base_rtt > kMaxVoiceRtt && strict_time_ < first_time_;
@@ -64,7 +71,12 @@ void MediaLedger::record_report(ServerId relay, const Handover& unanswered, Time
   for (Record& record : records_) {
     if (record.far_end != FarEnd(relay)) continue;
     record.is_suspended = (unanswered.suspended_links & get_link_bit(record.link)) != 0;
-    if (!record.is_suspended) record.media.record_answer(answer_time);
+    if (record.is_suspended) continue;
+    // The relay may have sent the last media later than it arrived, after waiting for a proof.
+    const TimePoint last_time = record.media.get_last_time();
+    record.media.record_answer(answer_time >= last_time + kMaxHoldDuration
+                                   ? answer_time
+                                   : std::min(answer_time, last_time - Duration{1}));
   }
 }
 

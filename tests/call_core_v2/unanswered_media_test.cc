@@ -109,8 +109,15 @@ TEST(MediaLedgerTest, ReportAnswersOnlyTheMediaOfItsRelay) {
   EXPECT_EQ(find_age(ledger), 100ms);
   ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms);
   EXPECT_EQ(find_age(ledger), 90ms);
-  ledger.record_report(kRelay, {}, kStart + 40ms);
+  ledger.record_report(kRelay, {}, kStart + 101ms);
   EXPECT_EQ(find_age(ledger), std::nullopt);
+}
+
+TEST(MediaLedgerTest, ReportDoesNotAnswerMediaThatTheRelayMayHaveHeld) {
+  MediaLedger ledger;
+  ledger.record_media(kLink, kRelay, kStart);
+  ledger.record_report(kRelay, {.unanswered_age = 52ms}, kStart + 100ms);
+  EXPECT_EQ(find_age(ledger), 100ms);
 }
 
 TEST(MediaLedgerTest, MediaExpiresWithTheProofsOfRelays) {
