@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "call_core_v2/unanswered_media.h"
+
 namespace roamlink::v2 {
 namespace {
 
@@ -32,6 +34,7 @@ bool FanOutRoute::avoids_hop(ServerId copying_relay, ServerId listener_relay, Ti
 }
 
 void FanOutRoute::record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now) {
+  if (now - send_time_ > kUnansweredMediaLimit / 2) first_answer_time_ = now + 2 * path.base_delay;
   if (path_ != path.id || now - send_time_ > kConfirmationLifetime) probe_time_ = kDistantPast;
   send_time_ = now;
   has_queue_ = path.queue_delay > kMaxHarmlessQueueDelay;

@@ -16,6 +16,11 @@ class FanOutRoute {
                                 TimePoint now) const;
   /// Records a packet for the primary `path` whose request goes to `first_relay`.
   void record_packet(const PathSnapshot& path, ServerId first_relay, TimePoint now);
+  /// Returns whether the listener's relay may have had no answer to this talkspurt yet, so that it
+  /// would hold a packet that needs a recent proof.
+  [[nodiscard]] bool is_starting(TimePoint now) const {
+    return now < first_answer_time_ && !has_queue_;
+  }
   /// Returns whether the next packet must request feedback, and records that it does.
   [[nodiscard]] bool request_feedback(const PathSnapshot& path, TimePoint now);
   /// Returns whether the path has had no probe in this talkspurt, or within `interval`.
@@ -46,6 +51,7 @@ class FanOutRoute {
   TimePoint answer_time_ = kNever;
   TimePoint settling_time_ = kNever;
   TimePoint probe_time_ = kDistantPast;
+  TimePoint first_answer_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;
   TimePoint confirmation_time_ = kDistantPast;
   TimePoint request_time_ = kDistantPast;

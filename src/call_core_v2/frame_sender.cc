@@ -104,6 +104,8 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
+  needs.has_many_listeners =
+      needs.prefers_fan_out && links_.get_group_sender().has_many_listeners();
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
   return needs;
 }
@@ -120,6 +122,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .reported_slack = get_connection_needs(now).reported_slack,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
+          .has_many_listeners = call.member && links_.get_group_sender().has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
 }
 

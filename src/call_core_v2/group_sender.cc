@@ -17,6 +17,9 @@ constexpr std::size_t kSmallContentSize = 576 - kIpv6UdpHeaderSize - kMaxFanOutH
 constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
 constexpr std::size_t kMaxEntrySize = 17 + kMaxTrailerSize;
 
+// Their entries have 144 bytes, and the rest of a request with one frame has 140.
+constexpr std::size_t kManyListenerCount = 6;
+constexpr Duration kCountLifetime = 1s;
 // More than the servers of one site differ by.
 constexpr Duration kMaxDetour = 15ms;
 
@@ -128,6 +131,8 @@ PathState GroupSender::get_relay_state(LinkId link, ServerId relay, TimePoint no
   return entry == probers_.end() ? PathState::kUnvalidated : entry->second.get_state(relay, now);
 }
 
+bool GroupSender::has_many_listeners() const { return listener_count_ >= kManyListenerCount; }
+
 bool GroupSender::has_failure_since(TimePoint time) const {
   return std::ranges::any_of(
       probers_, [time](const auto& entry) { return entry.second.get_failure_time() >= time; });
@@ -160,6 +165,10 @@ void GroupSender::check_relays(LinkId link, RelayProber& prober, TimePoint now) 
     is_primary |= request.has_primary;
   }
   if (listener_count == 0) return;
+  if (listener_count >= listener_count_ || now - count_time_ > kCountLifetime) {
+    listener_count_ = listener_count;
+    count_time_ = now;
+  }
   prober.send_probes(is_primary, now);
   if (avoiding_count > 1 && 2 * avoiding_count > listener_count) prober.reject_copying_relay(now);
 }

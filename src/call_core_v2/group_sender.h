@@ -45,6 +45,8 @@ class GroupSender {
   [[nodiscard]] bool reserve_probe(TimePoint now);
   /// Returns what the probes have shown.
   [[nodiscard]] PathState get_relay_state(LinkId link, ServerId relay, TimePoint now) const;
+  /// Returns whether the entries of recent requests have outweighed their headers and body.
+  [[nodiscard]] bool has_many_listeners() const;
   /// Returns whether a relay has failed at `time` or later.
   [[nodiscard]] bool has_failure_since(TimePoint time) const;
 
@@ -82,6 +84,8 @@ class GroupSender {
   std::map<LinkId, RelayProber> probers_;
   std::vector<Body> bodies_;
   std::vector<Request> requests_;
+  std::size_t listener_count_ = 0;  ///< The most in one flush since `count_time_`.
+  TimePoint count_time_ = kDistantPast;
   TimePoint listener_probe_time_ = kDistantPast;
   std::uint16_t stream_ = 0;
   std::uint32_t sequence_ = 0;

@@ -435,6 +435,8 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
       is_avoided || (lacks_slack && !path.is_congested) ? relay : *copying_relay;
   if (is_primary) {
     fan_out_->record_packet(path, first_relay, now);
+    // A flow's handover names the links that are unanswered, and spares the others.
+    if (*needs_recent_proof && fan_out_->is_starting(now)) return false;
     // Only a flow's report shows that the relay can deliver, and ends a handover. The probe leaves
     // before the request, behind which it would seem to meet a queue.
     const Duration interval = *needs_recent_proof ? kMaxRequestInterval : kMaxProbeInterval;
