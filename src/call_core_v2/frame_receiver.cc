@@ -76,6 +76,11 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
   const Duration slack = timing.expiry_time - (input_clock_.get_arrival_time(now) - frame.age);
   min_slack_ = std::min(min_slack_, slack);
   is_late_ = slack < 1ms;
+  // The speaker packs by the reported slack, which is outdated after a change of paths.
+  if (!is_late_ && slack < frame.age && now >= packing_report_time_) {
+    packing_report_time_ = now + kReceptionInterval;
+    feedback_time_ = now;
+  }
   if (clock_.needs_round_trip(timing.expiry_time - now)) check_time_ = now;
   feedback_time_ = std::min(feedback_time_, get_report_time(*call));
   return call;

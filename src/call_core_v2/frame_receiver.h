@@ -71,8 +71,10 @@ class FrameReceiver {
   LinkId frame_link_{};  ///< Of the newest frame.
   bool is_frame_relayed_ = false;
   TimePoint mapping_time_ = kNever;  ///< When the links' NAT mappings are verified.
-  bool is_late_ = false;             ///< The newest frame, apart from its wait for packing.
-  int late_packet_count_ = 0;        ///< Consecutive. Saturates.
+  /// From then on, a frame that only its wait for packing has made late is reported at once.
+  TimePoint packing_report_time_ = kDistantPast;
+  bool is_late_ = false;       ///< The newest frame, apart from its wait for packing.
+  int late_packet_count_ = 0;  ///< Consecutive. Saturates.
   State state_ = State::kSilent;
   std::optional<PathId> direct_path_;         ///< Back to the source of unreported direct frames.
   absl::InlinedVector<Arrival, 1> arrivals_;  ///< The newest packets with frames, oldest first.

@@ -288,6 +288,10 @@ TimePoint PathChecks::get_rescue_time(const Path& path, const Situation& situati
 
 TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situation) const {
   if (path.challenge_count == 0) return situation.now;
+  // A search tries a pair that once worked whatever its backoff.
+  if (situation.now >= situation.search_time && path.answer_time != kDistantPast &&
+      path.check_time + kAdoptionInterval < situation.search_time)
+    return situation.now;
   if (path.challenge_count < kRoundSize)
     return path.check_time +
            metrics_.get_challenge_timeout(path) * (1 << (path.challenge_count - 1));

@@ -8,10 +8,6 @@ namespace {
 
 LinkMask get_link_bit(LinkId link) { return static_cast<LinkMask>(1U << to_underlying(link)); }
 
-}  // namespace
-
-namespace {
-
 // A relay drops media that has waited for longer.
 constexpr Duration kMaxHoldDuration = 80ms;
 
