@@ -15,9 +15,10 @@ constexpr Duration kMinPause = 200ms;
 // A talkspurt that is older at the start of a shortage yields only if the shortage lasts.
 constexpr Duration kMaxNewTalkspurtAge = 2500ms;
 constexpr Duration kPreemptionDelay = 1s;
-// One queue refuses many talkspurts at once, which must not retry at once.
-constexpr Duration kMinRefusalDuration = 2s;
-constexpr Duration kRefusalDurationRange = 4s;
+// Most shortages are brief, so a talkspurt's first refusal is too. Each further one doubles it.
+// One queue refuses many talkspurts at once, so each lasts up to twice as long at random.
+constexpr Duration kMinRefusalDuration = 1s;
+constexpr Duration kMaxRefusalDuration = 4s;
 
 float draw_unit(RandomSource& random) {
   return static_cast<float>(generate_random<std::uint16_t>(random)) / (UINT16_MAX + 1);
@@ -35,7 +36,9 @@ float get_refusal_level(float rank, CallPriority priority) {
 
 bool Admission::admit_frame(float level, CallPriority priority, RandomSource& random,
                             TimePoint now) {
-  if (now - std::exchange(frame_time_, now) >= kMinPause || now >= refusal_end_time_) {
+  const bool has_paused = now - std::exchange(frame_time_, now) >= kMinPause;
+  if (has_paused) refusal_duration_ = {};
+  if (has_paused || now >= refusal_end_time_) {
     talkspurt_time_ = now;
     shortage_time_ = refusal_end_time_ = kNever;
     rank_ = draw_unit(random);
@@ -48,9 +51,8 @@ bool Admission::admit_frame(float level, CallPriority priority, RandomSource& ra
       now - shortage_time_ < kPreemptionDelay) {
     return true;
   }
-  refusal_end_time_ =
-      now + kMinRefusalDuration +
-      std::chrono::duration_cast<Duration>(draw_unit(random) * kRefusalDurationRange);
+  refusal_duration_ = std::clamp(2 * refusal_duration_, kMinRefusalDuration, kMaxRefusalDuration);
+  refusal_end_time_ = now + std::chrono::duration_cast<Duration>((1 + draw_unit(random)) * refusal_duration_);
   return false;
 }
 

@@ -51,6 +51,18 @@ auto rank_control_path(const PathSnapshot& path) {
                     path.state == PathState::kSuspect, path.cost);
 }
 
+/// Reports load the downlink of `link`. Where that has little room, frequent ones pay only if they
+/// can move the frames to a standby.
+Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
+  const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
+  if (own == links.end() || !(own->downlink.is_congested || own->downlink.is_settling))
+    return kPrimaryRequestInterval;
+  const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
+    return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
+  });
+  return has_standby ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+}
+
 }  // namespace
 
 PathSet::PathSet(const CoreContext& context, LinkTable& links, DeviceId peer, Channel::Owner& owner,
@@ -332,8 +344,8 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
     interval = kPrimaryRequestInterval;
   } else if (!path->is_relayed()) {
     interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt);
-  } else if (is_primary && !metrics_.is_link_congested(path->link)) {
-    interval = kPrimaryRequestInterval;
+  } else if (is_primary) {
+    interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
   return is_request_due(interval, now - path->traffic->request_time);
 }

@@ -13,8 +13,10 @@ constexpr Duration kSwitchMargin = 10ms;
 // A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
 // preferred there if it leaves this much of the deadline for jitter.
 constexpr Duration kMinRelayedSlack = 8ms;
-// A link with a longer queue takes no copies through a second relay.
-constexpr Duration kMaxRecoveryQueueDelay = 15ms;
+// A congested link at this level has no bytes to spare.
+constexpr float kMaxScarceLevel = 0.15F;
+// A link with such a queue takes no optional copies.
+constexpr Duration kLongQueueDelay = 20ms;
 
 constexpr std::uint8_t kMaxFramesPerPacket = 3;
 // For larger frames, the headers that packing saves are not worth its delay.
@@ -63,6 +65,8 @@ bool is_undeliverable(const PathSnapshot& path) {
 bool has_answered(const PathSnapshot& path, TimePoint time) {
   return path.state == PathState::kUsable && path.answer_time >= time;
 }
+
+bool is_scarce(const PathSnapshot& path) { return path.is_congested && path.level <= kMaxScarceLevel; }
 
 Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
@@ -290,9 +294,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   }
   // The relay may have failed, alone or with the link. But a queue explains a late answer too.
   if (is_recovering && primary.state != PathState::kFailed && !is_undeliverable(primary) &&
-      primary.queue_delay < kMaxRecoveryQueueDelay) {
+      primary.queue_delay < kLongQueueDelay && !is_scarce(primary)) {
     add_copy(selection.find_other_relay(primary, primary.link));
-    if (standby != nullptr && standby->uplink.queue_delay < kMaxRecoveryQueueDelay)
+    if (standby != nullptr && standby->uplink.queue_delay < kLongQueueDelay)
       add_copy(selection.find_other_relay(primary, standby->id));
   }
   // A relay on the primary's own link reaches the listener's standby.
@@ -306,6 +310,14 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   }
 }
 
+/// Returns the part of the deadline that packing leaves unused. The fuller the link, the more a
+/// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
+Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
+  if (primary.kind == PathKind::kLocal || !is_scarce(primary))
+    return kPackingReserve;
+  return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
+}
+
 std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
                                        const Tuning& tuning) {
   // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
@@ -317,7 +329,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   if (needs.prefers_fan_out && primary.kind == PathKind::kRelayed && primary.is_congested &&
       needs.deadline - primary.base_delay >= needs.frame_interval)
     return 2;
-  Duration slack = needs.deadline - primary.base_delay - kPackingReserve -
+  Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack.
   if (needs.reported_slack && !primary.is_congested) slack = std::min(slack, *needs.reported_slack);
@@ -398,7 +410,7 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // A frame that was submitted with an age has less time to wait.
   const TimePoint due_time =
       std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
-               oldest.submit_time + needs.deadline - primary.base_delay - kPackingReserve);
+               oldest.submit_time + needs.deadline - primary.base_delay - get_packing_reserve(primary, needs));
   // All listeners of a group end their packets with the same frames, so that they can share them.
   const bool ends_group_packet = needs.prefers_fan_out && newest.is_new &&
                                  (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;

@@ -6,11 +6,11 @@
 namespace roamlink {
 namespace {
 
-// 40 kbit/s per second.
-constexpr double kIncreaseBytesPerS2 = 5000;
+// 20 kbit/s per second.
+constexpr double kIncreaseBytesPerS2 = 2500;
 // A packet at a low rate earns the increase of at most this time.
 constexpr double kMaxIncreaseStepS = 0.5;
-constexpr double kSpikeFactor = 0.7;
+constexpr double kSpikeFactor = 0.5;
 constexpr double kQueueFactor = 0.25;
 // A decrease shows in the delay after about this long.
 constexpr Duration kMinDecreaseInterval = 100ms;

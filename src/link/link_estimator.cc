@@ -31,7 +31,7 @@ constexpr float kFastIncreasePerS = 1;
 constexpr float kSlowIncreasePerS = 0.08F;
 constexpr float kFloorInLevels = 0.4F;
 // How long one delayed packet keeps the increase slow.
-constexpr Duration kSpikeMemory = 1s;
+constexpr Duration kSpikeMemory = 300ms;
 // A sample vouches for at most the longest interval between two reports.
 constexpr Duration kMaxIncreaseStep = 160ms;
 

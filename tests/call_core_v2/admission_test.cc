@@ -53,12 +53,14 @@ TEST_F(AdmissionTest, PreemptsAnEstablishedTalkspurtOnlyInALastingShortage) {
   EXPECT_GT(talk_for(1s, kMinLevel), 0);
 }
 
-TEST_F(AdmissionTest, RefusesWholeSecondsAndThenRetries) {
+TEST_F(AdmissionTest, RetriesAfterASecondOrTwoAndThenLater) {
   while (talk_for(20ms, kMinLevel) == 0) {
   }
+  EXPECT_EQ(talk_for(900ms, 1), 45);
+  talk_for(1100ms, 1);
+  EXPECT_EQ(talk_for(100ms, 1), 0);
+  while (talk_for(20ms, kMinLevel) == 0) {}
   EXPECT_EQ(talk_for(1900ms, 1), 95);
-  talk_for(4200ms, 1);
-  EXPECT_EQ(talk_for(1s, 1), 0);
 }
 
 TEST_F(AdmissionTest, EndsARefusalWithAPauseOrAMove) {

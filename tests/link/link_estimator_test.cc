@@ -228,7 +228,7 @@ TEST_F(LinkEstimatorTest, LimitsFilesOnOneDelayedPacketBesideVoice) {
   EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
   EXPECT_TRUE(send_packet(10ms));
   const double limit = get_limit().file_bytes_per_s.value_or(0);
-  EXPECT_NEAR(limit, 0.7 * 100'000, 10'000);
+  EXPECT_NEAR(limit, 0.5 * 100'000, 10'000);
   send_file_bytes(1s, 1400);
   EXPECT_GT(get_limit().file_bytes_per_s, limit);
   send_file_bytes(20s, 1400);
