@@ -85,7 +85,8 @@ DownlinkState Downlink::get_state(const Binding& preferred, const Packet& packet
 Downlink::Selection Downlink::select_links(const Packet& packet, const Context& context) const {
   const std::span<Binding*> bindings = context.bindings;
   const TimePoint now = context.now;
-  if (!packet.is_realtime()) {
+  // The sender of transfer control cannot tell which link works, since no report answers it.
+  if (!packet.is_realtime() && (packet.has_media() || !packet.header)) {
     const auto named = std::ranges::find(bindings, packet.delivery.link, &Binding::link);
     return named == bindings.end() ? Selection{} : Selection{{*named}};
   }
@@ -97,6 +98,7 @@ Downlink::Selection Downlink::select_links(const Packet& packet, const Context& 
   if (state == DownlinkState::kConfirmed) {
     const FlowOptions& options = packet.delivery.options;
     if (second->hop->get_rank() > LinkRank::kStandby || !packet.has_media()) return {{preferred}};
+    if (options.is_copy && options.primary_link != preferred->link) return {{preferred}};
     if (options.is_copy && is_deliverable(*second, packet, now)) return {{second}};
     if (status_.has_copy_standby || options.is_emergency) return {{preferred, second}};
     return {{preferred}, second};
