@@ -22,6 +22,9 @@ constexpr Duration kMinMediaDuration = 40ms;
 // Other devices that move with this one have reached the link by then.
 constexpr Duration kCrowdedMoveAge = 3s;
 
+// This much voice shows whether other devices compete for a link.
+constexpr Duration kMinVoiceDuration = 1s;
+
 // How long each part of the peer's status is valid. A listener repeats it at least once a second.
 constexpr Duration kPeerQueueLifetime = 400ms;
 constexpr Duration kPeerLevelLifetime = 1500ms;

@@ -10,6 +10,8 @@ namespace {
 constexpr double kIncreaseBytesPerS2 = 2500;
 // A packet at a low rate earns the increase of at most this time.
 constexpr double kMaxIncreaseStepS = 0.5;
+// Only a queue takes files below 64 kbit/s, the rate of about one call.
+constexpr double kModestBytesPerS = 8000;
 constexpr double kSpikeFactor = 0.5;
 constexpr double kQueueFactor = 0.25;
 // A decrease shows in the delay after about this long.
@@ -31,8 +33,10 @@ void FileAllowance::record_bytes(std::size_t size, bool may_grow, TimePoint now)
 bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
   if (now - decrease_time_ < kMinDecreaseInterval) return false;
   const std::optional<double> previous = get_bytes_per_s(now);
-  bytes_per_s_ = std::max(kMinBytesPerS, previous.value_or(get_sent_bytes_per_s(now)) *
-                                             (has_queue ? kQueueFactor : kSpikeFactor));
+  const double rate = previous.value_or(std::max(get_sent_bytes_per_s(now), kModestBytesPerS));
+  if (!has_queue && previous && rate <= kModestBytesPerS) return false;
+  bytes_per_s_ = has_queue ? std::max(kMinBytesPerS, rate * kQueueFactor)
+                           : std::max(kModestBytesPerS, rate * kSpikeFactor);
   decrease_time_ = now;
   return previous != bytes_per_s_ && get_sent_bytes_per_s(now) > bytes_per_s_;
 }

@@ -6,8 +6,8 @@
 
 namespace roamlink {
 
-/// The rate that files may take of a link that voice uses too. Files yield to a single delayed
-/// packet, and thus before voice does.
+/// The rate that files may take of a link that voice uses too. Files yield to single delayed
+/// packets, and thus before voice does.
 class FileAllowance {
  public:
   /// 2 kbit/s keeps a transfer alive.

@@ -1,6 +1,7 @@
 #include "link/link_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -31,7 +32,9 @@ constexpr float kFastIncreasePerS = 1;
 constexpr float kSlowIncreasePerS = 0.08F;
 constexpr float kFloorInLevels = 0.4F;
 // How long one delayed packet keeps the increase slow.
-constexpr Duration kSpikeMemory = 300ms;
+constexpr Duration kSpikeMemory = 1s;
+// Two delayed packets within this time are contention.
+constexpr Duration kMaxSpikeInterval = 300ms;
 // A sample vouches for at most the longest interval between two reports.
 constexpr Duration kMaxIncreaseStep = 160ms;
 
@@ -72,8 +75,9 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const bool is_spike = queue_.add_sample(sample.send_time, sample.extra_delay, now);
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
   bool has_decreased = false;
-  if (is_spike) {
-    record_spike(now);
+  // Every radio delays a packet now and then. A link that is nearly full does so repeatedly.
+  if (is_spike && now - std::exchange(spike_time_, now) < kMaxSpikeInterval) {
+    contention_time_ = now;
     has_decreased = files_.decrease_rate(excess > Duration{}, now);
   }
   if (excess > Duration{}) {

@@ -14,8 +14,6 @@ namespace roamlink {
 inline constexpr float kMinLevel = -0.25F;
 /// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
 inline constexpr Duration kContentionMemory = 60s;
-/// This much voice shows whether other devices compete for a link.
-inline constexpr Duration kMinVoiceDuration = 1s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
@@ -29,7 +27,7 @@ struct LinkLimit {
   float loss_ratio = 0;
   bool is_lossy = false;  ///< See `LossMeter::is_lossy`.
   bool is_congested = false;
-  /// It had a delayed packet or a move within `kContentionMemory`, so other devices probably
+  /// It had delayed packets or a move within `kContentionMemory`, so other devices probably
   /// compete for it.
   bool is_contended = false;
   /// Traffic has just moved to the link, and that of other devices may still be arriving.
@@ -70,7 +68,7 @@ class LinkEstimator {
     /// How long the level must have been near 0 before a queue starts a shortage.
     Duration shortage_entry_delay = 800ms;
     /// Talkspurts start at level 0 until this much voice has met no contention.
-    Duration min_voice_duration = kMinVoiceDuration;
+    Duration min_voice_duration = 5s;
   };
 
   LinkEstimator() = default;
@@ -111,7 +109,7 @@ class LinkEstimator {
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
-  TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packet or move.
+  TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packets or move.
   TimePoint settled_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;

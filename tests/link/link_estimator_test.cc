@@ -54,7 +54,7 @@ class LinkEstimatorTest : public testing::Test {
 
 TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
   EXPECT_EQ(get_limit().level, 0);
-  send_packets(1100ms);
+  send_packets(5100ms);
   pause_for(1s);
   EXPECT_EQ(get_limit().level, 1);
   send_packets(1s);
@@ -223,9 +223,11 @@ TEST_F(LinkEstimatorTest, IgnoresLowLoss) {
   EXPECT_EQ(get_limit().level, 1);
 }
 
-TEST_F(LinkEstimatorTest, LimitsFilesOnOneDelayedPacketBesideVoice) {
+TEST_F(LinkEstimatorTest, LimitsFilesOnRepeatedlyDelayedPackets) {
   send_file_bytes(2s, 2000);
   EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
+  EXPECT_FALSE(send_packet(10ms));
+  send_file_bytes(100ms, 2000);
   EXPECT_TRUE(send_packet(10ms));
   const double limit = get_limit().file_bytes_per_s.value_or(0);
   EXPECT_NEAR(limit, 0.5 * 100'000, 10'000);
@@ -233,6 +235,25 @@ TEST_F(LinkEstimatorTest, LimitsFilesOnOneDelayedPacketBesideVoice) {
   EXPECT_GT(get_limit().file_bytes_per_s, limit);
   send_file_bytes(20s, 1400);
   EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
+}
+
+TEST_F(LinkEstimatorTest, TakesAnOutlierEachSecondForNoContention) {
+  for (int second = 0; second < 10; ++second) {
+    send_packets(1s);
+    send_packet(10ms);
+  }
+  EXPECT_FALSE(get_limit().is_contended);
+  EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
+}
+
+TEST_F(LinkEstimatorTest, LeavesFilesTheRateOfACallUnlessThereIsAQueue) {
+  for (int index = 0; index < 20; ++index) {
+    send_packets(200ms);
+    send_packet(10ms);
+  }
+  EXPECT_EQ(get_limit().file_bytes_per_s, 8000);
+  send_packets(1s, 20ms);
+  EXPECT_EQ(get_limit().file_bytes_per_s, 250);
 }
 
 TEST(TransitBaselineTest, RemovesOffsetAndDriftButNotAQueue) {
