@@ -52,7 +52,8 @@ bool Admission::admit_frame(float level, CallPriority priority, RandomSource& ra
     return true;
   }
   refusal_duration_ = std::clamp(2 * refusal_duration_, kMinRefusalDuration, kMaxRefusalDuration);
-  refusal_end_time_ = now + std::chrono::duration_cast<Duration>((1 + draw_unit(random)) * refusal_duration_);
+  refusal_end_time_ =
+      now + std::chrono::duration_cast<Duration>((1 + draw_unit(random)) * refusal_duration_);
   return false;
 }
 

@@ -23,7 +23,7 @@ class Admission {
   TimePoint talkspurt_time_ = kDistantPast;
   TimePoint shortage_time_ = kNever;     ///< Since when the level has been below 0.
   TimePoint refusal_end_time_ = kNever;  ///< `kNever` unless the talkspurt is refused.
-  Duration refusal_duration_{};  ///< The least of the talkspurt's last refusal.
+  Duration refusal_duration_{};          ///< The least of the talkspurt's last refusal.
   float rank_ = 0;                       ///< From 0 to 1. The lower, the sooner it yields.
 };
 

@@ -66,7 +66,9 @@ bool has_answered(const PathSnapshot& path, TimePoint time) {
   return path.state == PathState::kUsable && path.answer_time >= time;
 }
 
-bool is_scarce(const PathSnapshot& path) { return path.is_congested && path.level <= kMaxScarceLevel; }
+bool is_scarce(const PathSnapshot& path) {
+  return path.is_congested && path.level <= kMaxScarceLevel;
+}
 
 Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
@@ -313,8 +315,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
 /// Returns the part of the deadline that packing leaves unused. The fuller the link, the more a
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
-  if (primary.kind == PathKind::kLocal || !is_scarce(primary))
-    return kPackingReserve;
+  if (primary.kind == PathKind::kLocal || !is_scarce(primary)) return kPackingReserve;
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
 }
 
@@ -410,7 +411,8 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // A frame that was submitted with an age has less time to wait.
   const TimePoint due_time =
       std::min(oldest.enqueue_time + (frame_count - 1) * needs.frame_interval + kLateFrameMargin,
-               oldest.submit_time + needs.deadline - primary.base_delay - get_packing_reserve(primary, needs));
+               oldest.submit_time + needs.deadline - primary.base_delay -
+                   get_packing_reserve(primary, needs));
   // All listeners of a group end their packets with the same frames, so that they can share them.
   const bool ends_group_packet = needs.prefers_fan_out && newest.is_new &&
                                  (newest.sequence + needs.sequence_offset + 1) % frame_count == 0;

@@ -59,7 +59,8 @@ TEST_F(AdmissionTest, RetriesAfterASecondOrTwoAndThenLater) {
   EXPECT_EQ(talk_for(900ms, 1), 45);
   talk_for(1100ms, 1);
   EXPECT_EQ(talk_for(100ms, 1), 0);
-  while (talk_for(20ms, kMinLevel) == 0) {}
+  while (talk_for(20ms, kMinLevel) == 0) {
+  }
   EXPECT_EQ(talk_for(1900ms, 1), 95);
 }
 
