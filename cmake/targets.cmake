@@ -39,7 +39,7 @@ endfunction()
 
 # Defines the program `name` from the object files of `program`, linked with the second call core.
 function(roamlink_add_v2_program name program)
-  add_executable(${name} EXCLUDE_FROM_ALL $<TARGET_OBJECTS:${program}>)
+  add_executable(${name} $<TARGET_OBJECTS:${program}>)
   get_target_property(libraries ${program} LINK_LIBRARIES)
   get_target_property(output_directory ${program} RUNTIME_OUTPUT_DIRECTORY)
   target_link_libraries(${name} PRIVATE ${libraries})

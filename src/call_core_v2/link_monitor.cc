@@ -170,6 +170,7 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
   min_downlink_queue_ = reachability.min_downlink_queue;
+  proof_queue_delay_ = reachability.queueing_delay;
   const Duration previous_rtt = home_rtt_.value_or(Duration::max() / 2) - route_rtt_;
   if (reachability.min_server_rtt > previous_rtt + kRouteChangeRtt) {
     route_rtt_ = {};
@@ -313,7 +314,11 @@ Duration LinkMonitor::get_base_rtt(ServerId relay) const {
 Duration LinkMonitor::compute_cost(const LinkSnapshot& snapshot, TimePoint now) const {
   const LinkLimit& up = snapshot.uplink;
   const LinkLimit& down = snapshot.downlink;
-  Duration cost = snapshot.base_delay + std::max(up.queue_delay, down.queue_delay) +
+  // Once voice has left a link for its queue, only the proofs show whether that has drained.
+  const auto get_queue_delay = [this](const LinkLimit& limit) {
+    return limit.is_congested && !limit.is_fresh ? proof_queue_delay_ / 2 : limit.queue_delay;
+  };
+  Duration cost = snapshot.base_delay + std::max(get_queue_delay(up), get_queue_delay(down)) +
                   std::max(up.jitter, down.jitter) + std::max(up.stall_delay, down.stall_delay) +
                   health_.get_penalty(now);
   if (link_.config.kind == LinkKind::kCellular) cost += kCellularCost;
