@@ -178,7 +178,7 @@ TimePoint PathChecks::get_probe_time(const Path& path, const Situation& situatio
   }
   if (situation.search_time != kNever && request_time < situation.primary->suspect_time &&
       metrics_.is_link_up(path.link)) {
-    return situation.search_time;
+    return situation.primary->suspect_time + kRescueDelay;
   }
   // Only a relay's reports measure an uplink, also while its media is direct.
   const Path* primary = situation.primary;
@@ -288,6 +288,10 @@ TimePoint PathChecks::get_rescue_time(const Path& path, const Situation& situati
 
 TimePoint PathChecks::get_retry_time(const Path& path, const Situation& situation) const {
   if (path.challenge_count == 0) return situation.now;
+  // A search tries a pair that once worked whatever its backoff.
+  if (situation.now >= situation.search_time && path.answer_time != kDistantPast &&
+      path.check_time + kAdoptionInterval < situation.search_time)
+    return situation.now;
   if (path.challenge_count < kRoundSize)
     return path.check_time +
            metrics_.get_challenge_timeout(path) * (1 << (path.challenge_count - 1));
