@@ -46,7 +46,17 @@ checks, 40,000 in all. The egress sent them at its full budget of 10,000 packets
 one receive batch ran between two such advances, so the process read about 100 datagrams per second. A budget in bytes does not protect
 a CPU. The last row ends at 60 s of the scenario's 84.
 
-`dispatcher_move` has a longest wait of 90 ms at a load of 0.62.
+That result was luck. After unrelated changes the collapse returned, with 2,683 ends closed and almost nothing sent. A timeout that has
+passed on the true clock but not on the input clock is deferred by 4 ms, so during a backlog every overdue connection was advanced, to no
+effect, between any two batches of input. The timers of silent connections now expire on the input clock.
+
+| Case, with that change | Longest wait for audio | Calls closed |
+|---|---|---|
+| `dispatcher_outage`, seed 2, peak load 0.99 | 154 ms | 0 |
+| 1,000 calls at 12, 16 and 20 times the CPU costs, which is up to twice the load | 201, 983 and 2,380 ms | 0 |
+| `bench/dispatcher` on real sockets, one run: move; outage of 5 s | 53; 106 ms | 0 |
+
+`dispatcher_move` had a longest wait of 90 ms at a load of 0.62 from the second row on.
 
 ## Reviews
 
@@ -75,3 +85,13 @@ The model had no direct paths, and 71 tests of `tests/endpoint` failed at first.
 
 The step's tolerance was first three times the current jitter. The step itself raised that, so a queue that grew by 1 ms per frame
 passed for constant. It is now taken from before the step.
+
+On links, the same tests showed two more faults. A link that voice had left for its queue looked free after 400 ms without a sample, and was
+preferred again; its cost now keeps the queue of its proofs. And five delayed frames before a pause refused the next talkspurt, because the
+starting level of 0 counted toward a shortage.
+
+## A gap in P1
+
+A record of unanswered media expired after 5 s, on the assumption that every relay's proof has lapsed by then. A peer that no longer
+receives but still sends renews a proof with its last cookie, so a second relay forwarded for 240 ms more, 5.7 s after the change of
+owner (`UnansweredMediaTest.GroupVoiceStopsWithin300Ms`). A record now expires only if the peer has answered since.

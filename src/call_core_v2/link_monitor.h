@@ -138,7 +138,7 @@ class LinkMonitor {
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
   /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
   Duration route_rtt_{};
-  Duration proof_queue_delay_{};  ///< Of both directions of the last proof.
+  Duration proof_queue_delay_{};   ///< Of both directions of the last proof.
   Duration min_downlink_queue_{};  ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
