@@ -73,7 +73,7 @@ PathSet::PathSet(const CoreContext& context, LinkTable& links, DeviceId peer, Ch
       table_(context, links, peer),
       metrics_(context, links, table_),
       checks_(table_, metrics_, demand_,
-              now + generate_jitter(context.random, PathChecks::kExplorationInterval)) {
+              now + generate_jitter(context.random, kExplorationInterval)) {
   table_.update_paths();
 }
 

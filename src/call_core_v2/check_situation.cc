@@ -1,0 +1,48 @@
+#include "call_core_v2/check_situation.h"
+
+#include <algorithm>
+
+namespace roamlink::v2 {
+namespace {
+
+// What a receiver subtracts from a deadline for the error of its clock.
+constexpr Duration kDeadlineMargin = 16ms;
+
+bool is_in_pool(const LinkCandidates& link) { return !link.is_silent && !link.bindings.empty(); }
+
+}  // namespace
+
+bool PathDemand::is_timely(Duration base_delay) const {
+  return min_deadline == Duration{} || base_delay + kDeadlineMargin <= min_deadline;
+}
+
+CheckSituation assess_situation(const PathTable& table, const PathMetrics& metrics,
+                                const PathDemand& demand, TimePoint now) {
+  const Path* primary = demand.primary ? table.find_path(*demand.primary) : nullptr;
+  CheckSituation situation{table, metrics, demand, now, primary};
+  // Without media, a connection has no recent measurement of the links.
+  situation.is_crowded = metrics.is_crowded(now) || (!demand.has_media() && metrics.is_contended(now));
+  situation.had_media = demand.has_media() || now - demand.media_time < kMediaMemory;
+  if (demand.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt()) {
+    situation.doubt_time = primary->suspect_time;
+    if (!metrics.is_link_congested(primary->link))
+      situation.search_time = primary->suspect_time + 2 * kRescueDelay;
+  }
+
+  bool has_relay = false;
+  for (const Path& path : table.get_paths()) {
+    const PathState state = metrics.get_state(path, now);
+    situation.has_usable_path |= state == PathState::kUsable;
+    situation.lacks_working_primary |= &path == primary && state >= PathState::kSuspect;
+    if (!path.is_relayed()) continue;
+    situation.relays_files |= path.traffic && path.traffic->media_time > path.traffic->voice_time &&
+                              now - path.traffic->media_time < kPauseDuration;
+    has_relay = has_relay || (path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
+                              metrics.is_link_up(path.link) && situation.is_timely(path));
+  }
+  situation.needs_direct_path = !has_relay || now >= situation.search_time ||
+                                std::ranges::none_of(table.get_peer_candidates().links, is_in_pool);
+  return situation;
+}
+
+}  // namespace roamlink::v2
