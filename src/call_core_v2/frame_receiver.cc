@@ -22,6 +22,8 @@ constexpr std::size_t kMaxPackedFrameCount = 3;
 constexpr std::size_t kDirectArrivalCount = 6;
 // This many consecutive late packets are more than jitter.
 constexpr int kLatePacketCount = 2;
+// About a round trip, after which the speaker has applied the previous report.
+constexpr Duration kMinPackingReportInterval = 200ms;
 // Direct frames that are overdue for longer than a burst of loss may go to a former NAT mapping.
 constexpr Duration kMappingCheckDelay = 60ms;
 // A deadline margin that exceeds the usual one by less is not worth its bytes.
@@ -78,7 +80,10 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
   is_late_ = slack < 1ms;
   // The speaker packs by the reported slack, which is outdated after a change of paths.
   if (!is_late_ && slack < frame.age && now >= packing_report_time_) {
-    packing_report_time_ = now + kReceptionInterval;
+    // The speaker ignores the slack while a link is congested.
+    packing_report_time_ =
+        now + (links_.get_downlink_status().is_congested ? kReceptionInterval
+                                                         : kMinPackingReportInterval);
     feedback_time_ = now;
   }
   if (clock_.needs_round_trip(timing.expiry_time - now)) check_time_ = now;
