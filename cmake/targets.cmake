@@ -11,6 +11,14 @@ function(roamlink_add_module name)
   target_precompile_headers(roamlink_${name} REUSE_FROM roamlink_module_headers)
 endfunction()
 
+# Removes the remaining arguments, files of the current directory, from roamlink_<name>.
+function(roamlink_remove_sources name)
+  list(TRANSFORM ARGN PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+  get_target_property(sources roamlink_${name} SOURCES)
+  list(REMOVE_ITEM sources ${ARGN})
+  set_target_properties(roamlink_${name} PROPERTIES SOURCES "${sources}")
+endfunction()
+
 # Defines the GoogleTest program <name>_test from the .cc files of the current directory.
 # The remaining arguments are its dependencies.
 function(roamlink_add_test name)
@@ -47,11 +55,14 @@ function(roamlink_add_v2_program name program)
                                            RUNTIME_OUTPUT_DIRECTORY ${output_directory})
 endfunction()
 
-# Adds every subdirectory of the current directory that has a CMakeLists.txt.
+# Adds every subdirectory of the current directory that has a CMakeLists.txt, except those that
+# the arguments name.
 function(roamlink_add_subdirectories)
-  file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
+  file(GLOB list_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
   foreach(list_file ${list_files})
     get_filename_component(directory ${list_file} DIRECTORY)
-    add_subdirectory(${directory})
+    if(NOT directory IN_LIST ARGN)
+      add_subdirectory(${directory})
+    endif()
   endforeach()
 endfunction()

@@ -13,7 +13,7 @@
 #include "daemon/daemon.h"
 #include "platform/control/control_socket.h"
 #include "platform/control/protocol.h"
-#include "platform/fleet/state_directory.h"
+#include "platform/state/state_directory.h"
 #include "support/fuzz_input.h"
 #include "support/temporary_directory.h"
 #include "support/test_fleet.h"

@@ -4,11 +4,11 @@
 #include <fstream>
 
 #include "crypto/random_sources.h"
-#include "platform/fleet/file_io.h"
-#include "platform/fleet/fleet_files.h"
-#include "platform/fleet/state_directory.h"
-#include "platform/relay_service/binding_journal.h"
+#include "fleet/fleet_files.h"
+#include "platform/state/file_io.h"
+#include "platform/state/state_directory.h"
 #include "roster/roster.h"
+#include "server/relay_service/binding_journal.h"
 #include "support/fuzz_input.h"
 #include "support/temporary_directory.h"
 #include "support/test_fleet.h"

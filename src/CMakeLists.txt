@@ -1,1 +1,5 @@
-roamlink_add_subdirectories()
+if(ROAMLINK_LIBRARY_ONLY)
+  roamlink_add_subdirectories(fleet registry relay server virtual_storage)
+else()
+  roamlink_add_subdirectories()
+endif()

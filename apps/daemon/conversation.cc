@@ -11,8 +11,8 @@
 #include "audio/opus_codec.h"
 #include "daemon/bridge_socket.h"
 #include "platform/control/protocol.h"
-#include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink {
 namespace {

@@ -10,8 +10,8 @@
 #include "base/overloaded.h"
 #include "platform/control/control_socket.h"
 #include "platform/driver/endpoint_driver.h"
-#include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink {
 namespace {

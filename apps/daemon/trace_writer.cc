@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/timeline_page.h"
-#include "platform/fleet/file_io.h"
 #include "platform/io/clock.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "common/core_count.h"
 #include "common/program.h"
-#include "platform/relay_service/relay_service.h"
+#include "server/relay_service/relay_service.h"
 #include "server_process.h"
 
 int main(int argument_count, char** arguments) {

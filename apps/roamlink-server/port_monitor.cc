@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/time_util.h"
-#include "platform/registry_service/port_probe.h"
+#include "server/registry_service/port_probe.h"
 
 namespace roamlink {
 namespace {

@@ -10,12 +10,12 @@
 #include "common/output.h"
 #include "common/termination_signal.h"
 #include "monitoring_server.h"
-#include "platform/fleet/file_io.h"
-#include "platform/fleet/state_directory.h"
-#include "platform/registry_service/registry_service.h"
-#include "platform/relay_service/relay_service.h"
-#include "platform/stream/stream_gateway.h"
+#include "platform/state/file_io.h"
+#include "platform/state/state_directory.h"
 #include "port_monitor.h"
+#include "server/registry_service/registry_service.h"
+#include "server/relay_service/relay_service.h"
+#include "server/stream_service/stream_gateway.h"
 
 namespace roamlink {
 namespace {

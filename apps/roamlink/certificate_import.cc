@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/time_util.h"
+#include "fleet/revocation_plan.h"
 #include "map_distribution.h"
-#include "platform/fleet/revocation_plan.h"
 #include "platform/io/clock.h"
 
 namespace roamlink {

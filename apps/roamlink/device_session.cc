@@ -10,7 +10,7 @@
 
 #include "platform/control/control_socket.h"
 #include "platform/control/protocol.h"
-#include "platform/fleet/state_directory.h"
+#include "platform/state/state_directory.h"
 
 namespace roamlink {
 namespace {

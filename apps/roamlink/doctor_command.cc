@@ -10,7 +10,7 @@
 #include "diagnosis.h"
 #include "loss_measurement.h"
 #include "mtu_measurement.h"
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink {
 namespace {

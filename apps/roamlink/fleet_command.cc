@@ -11,9 +11,9 @@
 #include "command.h"
 #include "common/output.h"
 #include "crypto/random_sources.h"
+#include "fleet/fleet_directory.h"
+#include "fleet/server_spec.h"
 #include "map_distribution.h"
-#include "platform/fleet/fleet_directory.h"
-#include "platform/fleet/server_spec.h"
 
 namespace roamlink {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "common/program.h"
-#include "platform/fleet/fleet_directory.h"
+#include "fleet/fleet_directory.h"
 
 namespace roamlink {
 

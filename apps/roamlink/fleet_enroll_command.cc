@@ -7,9 +7,9 @@
 
 #include "common/output.h"
 #include "crypto/random_sources.h"
+#include "fleet/fleet_directory.h"
 #include "fleet_command.h"
-#include "platform/fleet/fleet_directory.h"
-#include "platform/fleet/state_directory.h"
+#include "platform/state/state_directory.h"
 #include "roamlink/endpoint_options.h"
 #include "roster/roster.h"
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "platform/fleet/fleet_directory.h"
-#include "platform/registry_service/pool_query.h"
+#include "fleet/fleet_directory.h"
+#include "server/registry_service/pool_query.h"
 
 namespace roamlink {
 

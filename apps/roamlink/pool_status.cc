@@ -9,8 +9,8 @@
 #include "common/output.h"
 #include "map_distribution.h"
 #include "platform/io/clock.h"
-#include "platform/registry_service/port_probe.h"
 #include "pool_command.h"
+#include "server/registry_service/port_probe.h"
 
 namespace roamlink {
 namespace {

@@ -11,9 +11,9 @@
 #include "certificate_import.h"
 #include "common/output.h"
 #include "crypto/placement_history.h"
+#include "fleet/fleet_directory.h"
+#include "fleet/server_spec.h"
 #include "map_distribution.h"
-#include "platform/fleet/fleet_directory.h"
-#include "platform/fleet/server_spec.h"
 #include "pool_command.h"
 #include "wire/replication_messages.h"
 

@@ -7,10 +7,10 @@
 #include "common/output.h"
 #include "common/server_child.h"
 #include "common/termination_signal.h"
-#include "platform/fleet/fleet_directory.h"
+#include "fleet/fleet_directory.h"
 #include "platform/io/clock.h"
-#include "platform/registry_service/pool_query.h"
 #include "pool_command.h"
+#include "server/registry_service/pool_query.h"
 
 namespace roamlink {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "platform/fleet/enrollment.h"
+#include "fleet/enrollment.h"
 
 namespace roamlink {
 

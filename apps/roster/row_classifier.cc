@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "crypto/certificate.h"
-#include "platform/fleet/enrollment.h"
+#include "fleet/enrollment.h"
 
 namespace roamlink {
 namespace {

@@ -11,8 +11,8 @@
 #include "common/output.h"
 #include "common/program.h"
 #include "crypto/random_sources.h"
-#include "platform/fleet/state_directory.h"
 #include "platform/io/clock.h"
+#include "platform/state/state_directory.h"
 #include "relay_protocols.h"
 #include "wire/packet_header.h"
 

@@ -21,9 +21,13 @@ enum class LogLevel : std::uint8_t { kInfo, kWarning };
 /// Receives diagnostics, one at a time, on a background thread that carries no media.
 using LogFunction = std::function<void(LogLevel level, std::string_view message)>;
 
+/// Ties `socket`, which it must not close, to the network of a link. Returns false if it cannot.
+using BindSocketFunction = std::function<bool(std::string_view link_name, int socket)>;
+
 struct NetworkOptions {
-  /// Follows the system's interfaces through netlink. If false, the only links are those of
-  /// Endpoint::add_link, and the Endpoint uses neither netlink nor device binding.
+  /// Follows the system's interfaces through netlink. If false, or in a build without
+  /// ROAMLINK_LINK_DISCOVERY, the only links are those of Endpoint::add_link, and the Endpoint uses
+  /// neither netlink nor device binding.
   bool discovers_links = true;
   /// Overrides the kind of an interface by its name, and makes it a link even if it is a bridge.
   std::map<std::string, LinkKind> link_kinds;
@@ -37,6 +41,11 @@ struct NetworkOptions {
   bool uses_tcp_fallback = true;
   /// Asks the router of a Wi-Fi or wired link behind a NAT to forward a port (NAT-PMP or UPnP).
   bool uses_port_mapping = true;
+  /// Receives each UDP or TCP socket that the library creates for a link of Endpoint::add_link,
+  /// before it is bound or connected. Calls come one at a time, within add_link or on a thread that
+  /// may carry media, and never after Endpoint::close. It must not block, throw or use the
+  /// Endpoint.
+  BindSocketFunction bind_socket;
 };
 
 struct EndpointOptions {

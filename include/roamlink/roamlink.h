@@ -55,6 +55,8 @@ typedef struct roamlink_endpoint roamlink_endpoint;
 
 /* Called on a background thread that carries no media. */
 typedef void (*roamlink_log_function)(void* context, bool is_warning, const char* message);
+/* Ties `socket`, which it must not close, to the network of a link. Returns false if it cannot. */
+typedef bool (*roamlink_bind_socket_function)(void* context, const char* link_name, int socket);
 
 /* Zero selects the default of every member but `struct_size`. */
 typedef struct roamlink_endpoint_options {
@@ -87,6 +89,11 @@ typedef struct roamlink_endpoint_options {
   size_t max_transfers_per_sender;
   uint64_t max_bytes_per_sender;
   bool forwards_files_over_cellular; /* Default: only neighbors' calls cross a cellular link. */
+  /* Receives each UDP or TCP socket that the library creates for a link of roamlink_add_link,
+   * before it is bound or connected. Calls come one at a time, within roamlink_add_link or on a
+   * thread that may carry media. It must not block or use the endpoint. */
+  roamlink_bind_socket_function bind_socket;
+  void* bind_socket_context; /* Must stay valid until the endpoint is closed. */
 } roamlink_endpoint_options;
 
 /* Loads the identity, locks the state directory and starts to register. Blocks on the disk. */

@@ -1,6 +1,6 @@
 #include "sim/report/report_file.h"
 
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 #include "sim/report/html_report.h"
 #include "sim/report/json_report.h"
 #include "sim/report/run_charts.h"

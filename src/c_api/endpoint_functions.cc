@@ -51,6 +51,11 @@ EndpointOptions convert_options(const roamlink_endpoint_options& source) {
   if (source.gateway_rate_bits_per_s != 0) {
     options.gateway.rate_limit_bits_per_s = source.gateway_rate_bits_per_s;
   }
+  if (source.bind_socket != nullptr) {
+    options.network.bind_socket = [source](std::string_view link_name, int socket) {
+      return source.bind_socket(source.bind_socket_context, std::string(link_name).c_str(), socket);
+    };
+  }
   if (source.log != nullptr) {
     options.log = [source](LogLevel level, std::string_view message) {
       source.log(source.log_context, level == LogLevel::kWarning, std::string(message).c_str());

@@ -1,6 +1,6 @@
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 
-#include "platform/fleet/tagged_file.h"
+#include "platform/state/tagged_file.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 

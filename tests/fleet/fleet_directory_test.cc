@@ -1,7 +1,7 @@
-#include "platform/fleet/fleet_directory.h"
+#include "fleet/fleet_directory.h"
 
 #include "crypto/random_sources.h"
-#include "platform/fleet/state_directory.h"
+#include "platform/state/state_directory.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 #include "support/test_fleet.h"

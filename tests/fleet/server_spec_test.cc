@@ -1,4 +1,4 @@
-#include "platform/fleet/server_spec.h"
+#include "fleet/server_spec.h"
 
 #include "support/result_matchers.h"
 #include "support/test_fleet.h"

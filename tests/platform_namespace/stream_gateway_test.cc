@@ -1,4 +1,4 @@
-#include "platform/stream/stream_gateway.h"
+#include "server/stream_service/stream_gateway.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "platform/registry_service/disk_storage.h"
+#include "server/registry_service/disk_storage.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "base/time_util.h"
-#include "platform/fleet/file_io.h"
-#include "platform/registry_service/wait_for_input.h"
+#include "platform/state/file_io.h"
+#include "server/registry_service/wait_for_input.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 #include "wire/byte_io.h"

@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "platform/registry_service/port_sockets.h"
-#include "platform/registry_service/wait_for_input.h"
 #include "registry/load_shedder.h"
+#include "server/registry_service/port_sockets.h"
+#include "server/registry_service/wait_for_input.h"
 #include "support/test_fleet.h"
 
 namespace roamlink::test {

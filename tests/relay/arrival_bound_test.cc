@@ -1,4 +1,4 @@
-#include "platform/relay_service/arrival_bound.h"
+#include "server/relay_service/arrival_bound.h"
 
 #include <gtest/gtest.h>
 

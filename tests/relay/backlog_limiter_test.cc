@@ -1,4 +1,4 @@
-#include "platform/relay_service/backlog_limiter.h"
+#include "server/relay_service/backlog_limiter.h"
 
 #include <gtest/gtest.h>
 

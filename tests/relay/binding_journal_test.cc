@@ -1,4 +1,4 @@
-#include "platform/relay_service/binding_journal.h"
+#include "server/relay_service/binding_journal.h"
 
 #include <gmock/gmock.h>
 

@@ -64,6 +64,7 @@ def define_struct(struct_name: str, /, **fields: Any) -> Any:
 
 
 LogFunction = CFUNCTYPE(None, c_void_p, c_bool, c_char_p)
+BindSocketFunction = CFUNCTYPE(c_bool, c_void_p, c_char_p, c_int)
 EndpointOptions = define_struct(
     "roamlink_endpoint_options",
     struct_size=c_size_t,
@@ -90,6 +91,8 @@ EndpointOptions = define_struct(
     max_transfers_per_sender=c_size_t,
     max_bytes_per_sender=c_uint64,
     forwards_files_over_cellular=c_bool,
+    bind_socket=BindSocketFunction,
+    bind_socket_context=c_void_p,
 )
 LinkOptions = define_struct(
     "roamlink_link_options",

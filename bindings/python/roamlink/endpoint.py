@@ -156,6 +156,22 @@ class _EventReceiver:
         return True
 
 
+def _wrap_bind_socket(bind_socket: Callable[[str, socket.socket], None] | None) -> object:
+    if bind_socket is None:
+        return _native.BindSocketFunction()
+
+    def try_bind_socket(_context: object, link_name: bytes, descriptor: int) -> bool:
+        try:
+            with socket.socket(fileno=os.dup(descriptor)) as duplicate:
+                bind_socket(os.fsdecode(link_name), duplicate)
+        except BaseException:  # ctypes would discard it, and return an undefined value.
+            logging.getLogger("roamlink").exception("bind_socket failed for link %r", link_name)
+            return False
+        return True
+
+    return _native.BindSocketFunction(try_bind_socket)
+
+
 class Endpoint:
     """A device's sockets and background threads. Thread-safe, and a context manager.
 
@@ -182,8 +198,13 @@ class Endpoint:
         forwards_for_neighbors: bool = True,
         forwards_files_over_cellular: bool = False,
         gateway_rate_bits_per_s: int = 0,
+        bind_socket: Callable[[str, socket.socket], None] | None = None,
     ) -> None:
-        """Open the device. An empty or zero argument selects the default of roamlink.h."""
+        """Open the device. An empty or zero argument selects the default of roamlink.h.
+
+        `bind_socket` receives a link's name and a new socket, and raises to refuse that socket.
+        """
+        bind_function = _wrap_bind_socket(bind_socket)
         options = _native.create_struct(
             _native.EndpointOptions,
             state_directory=encode_text(state_directory),
@@ -212,8 +233,11 @@ class Endpoint:
             metered_link_count=len(metered_links),
             excluded_links=_encode_strings("excluded_links", excluded_links),
             excluded_link_count=len(excluded_links),
+            bind_socket=bind_function,
         )
         self._handle = ctypes.c_void_p()
+        # The library calls it for as long as the handle exists.
+        vars(self._handle)["bind_function"] = bind_function
         library.roamlink_open_endpoint(options, self._handle)
         free = weakref.finalize(self._handle, library.roamlink_free_endpoint, self._handle.value)
         # At exit, daemon threads may still use the handle, so it is closed but not freed.

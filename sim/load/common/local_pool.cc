@@ -9,9 +9,9 @@
 
 #include "base/random.h"
 #include "crypto/random_sources.h"
-#include "platform/fleet/fleet_directory.h"
+#include "fleet/fleet_directory.h"
 #include "platform/io/clock.h"
-#include "platform/registry_service/pool_query.h"
+#include "server/registry_service/pool_query.h"
 
 namespace roamlink::load {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink::load {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/termination_signal.h"
-#include "platform/fleet/fleet_directory.h"
+#include "fleet/fleet_directory.h"
 #include "platform/io/file_descriptor.h"
 #include "sim/load/common/local_pool.h"
 #include "sim/load/endpoints/datagram_label.h"

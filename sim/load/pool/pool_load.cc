@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "common/termination_signal.h"
-#include "platform/fleet/fleet_directory.h"
+#include "fleet/fleet_directory.h"
 #include "platform/io/clock.h"
 #include "sim/load/common/local_pool.h"
 #include "sim/load/pool/pool_summary.h"

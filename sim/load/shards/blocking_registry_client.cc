@@ -2,7 +2,7 @@
 
 #include "base/time_util.h"
 #include "crypto/certificate.h"
-#include "platform/registry_service/wait_for_input.h"
+#include "server/registry_service/wait_for_input.h"
 
 namespace roamlink::load {
 namespace {

@@ -50,7 +50,9 @@ Json decode_message(ByteView body) {
   ByteReader reader(body);
   skip_item(reader, kMaxNestingDepth);
   if (!reader.is_complete()) return nullptr;
-  return Json::from_cbor(body.begin(), body.end(), /*strict=*/true, /*allow_exceptions=*/false);
+  // As text, because libc++ has no std::char_traits<unsigned char>.
+  return Json::from_cbor(std::string(body.begin(), body.end()), /*strict=*/true,
+                         /*allow_exceptions=*/false);
 }
 
 }  // namespace

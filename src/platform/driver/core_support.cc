@@ -2,7 +2,7 @@
 
 #include "crypto/random_sources.h"
 #include "platform/driver/state_lock.h"
-#include "platform/fleet/state_directory.h"
+#include "platform/state/state_directory.h"
 
 namespace roamlink {
 namespace {

@@ -12,6 +12,9 @@
 namespace roamlink {
 namespace {
 
+// If false, LinkDiscovery and PortMapper are not linked. Only a discovered link has a known router.
+constexpr bool kHasLinkDiscovery = ROAMLINK_LINK_DISCOVERY != 0;
+
 template <typename Message>
 std::optional<Message> find_relay_message(ByteView datagram) {
   const std::optional<RelayMessage> message = decode_relay_message(datagram);
@@ -83,26 +86,29 @@ DeviceNetwork::DeviceNetwork(GuardedCore& core, EventLoop& media_loop, EventLoop
                 std::bind_front(&DeviceNetwork::handle_translator, this)) {}
 
 Result<void> DeviceNetwork::start_discovery() {
-  Result<NetworkChangeSubscription> subscription = NetworkChangeSubscription::open();
-  if (!subscription) return tl::unexpected(subscription.error());
-  std::vector<SocketAddress> server_addresses;
-  for (const ServerInfo& server : servers_->get_servers()) {
-    std::ranges::copy(server.addresses, std::back_inserter(server_addresses));
-  }
-  const auto has_call_traffic = [this] {
-    const auto read_links = [this](EndpointCore& core, TimePoint now) -> Result<bool> {
-      const auto has_calls = [](const PeerStatus& peer) { return !peer.calls.empty(); };
-      return core_.get_links().has_call_traffic(now) ||
-             std::ranges::any_of(core.get_status(now).peers, has_calls);
+  if constexpr (kHasLinkDiscovery) {
+    Result<NetworkChangeSubscription> subscription = NetworkChangeSubscription::open();
+    if (!subscription) return tl::unexpected(subscription.error());
+    std::vector<SocketAddress> server_addresses;
+    for (const ServerInfo& server : servers_->get_servers()) {
+      std::ranges::copy(server.addresses, std::back_inserter(server_addresses));
+    }
+    const auto has_call_traffic = [this] {
+      const auto read_links = [this](EndpointCore& core, TimePoint now) -> Result<bool> {
+        const auto has_calls = [](const PeerStatus& peer) { return !peer.calls.empty(); };
+        return core_.get_links().has_call_traffic(now) ||
+               std::ranges::any_of(core.get_status(now).peers, has_calls);
+      };
+      return core_.read_core(read_links).value_or(false);
     };
-    return core_.read_core(read_links).value_or(false);
-  };
-  discovery_.emplace(
-      network_loop_, std::move(*subscription), options_, std::move(server_addresses),
-      LinkDiscovery::Listener{std::bind_front(&LinkManager::set_discovered_links, &link_manager_),
-                              has_call_traffic},
-      log_);
-  return discovery_->update_links();
+    discovery_.emplace(
+        network_loop_, std::move(*subscription), options_, std::move(server_addresses),
+        LinkDiscovery::Listener{std::bind_front(&LinkManager::set_discovered_links, &link_manager_),
+                                has_call_traffic},
+        log_);
+    return discovery_->update_links();
+  }
+  return {};
 }
 
 void DeviceNetwork::close() {
@@ -136,9 +142,11 @@ void DeviceNetwork::handle_server_datagram(const Route& route, ByteView datagram
   Traversal& traversal = traversals_.at(route.link);
   check_loss(route.link, traversal);
   if (is_server_response(datagram)) traversal.fallback->handle_udp_response(read_clock());
-  const auto response = find_relay_message<BindResponse>(datagram);
-  if (response && traversal.port_mapper) {
-    traversal.port_mapper->handle_observed_address(route.remote, response->observed_address);
+  if constexpr (kHasLinkDiscovery) {
+    const auto response = find_relay_message<BindResponse>(datagram);
+    if (response && traversal.port_mapper) {
+      traversal.port_mapper->handle_observed_address(route.remote, response->observed_address);
+    }
   }
 }
 
@@ -177,19 +185,22 @@ void DeviceNetwork::update_traversal(LinkId id, const OpenLink& link) try {
     traversal.fallback = std::make_unique<StreamFallback>(
         media_loop_, static_cast<TraversalHost&>(*this), link, options_.uses_tcp_fallback);
   }
-  if (traversal.port_mapper && traversal.port_mapper->serves_link(link)) {
-    if (traversal.mapped_address) refresh_link(id, traversal);
-    return;
+  if constexpr (kHasLinkDiscovery) {
+    if (traversal.port_mapper && traversal.port_mapper->serves_link(link)) {
+      if (traversal.mapped_address) refresh_link(id, traversal);
+      return;
+    }
+    if (!options_.uses_port_mapping) return;
+    traversal.mapped_address.reset();
+    traversal.port_mapper = std::make_unique<PortMapper>(
+        media_loop_, link, [this, id, &traversal](const std::optional<SocketAddress>& address) {
+          log_(LogLevel::kInfo,
+               fmt::format("link {:?} {} a port mapping", traversal.link.config.name,
+                           address ? "has" : "no longer has"));
+          traversal.mapped_address = address;
+          refresh_link(id, traversal);
+        });
   }
-  if (!options_.uses_port_mapping) return;
-  traversal.mapped_address.reset();
-  traversal.port_mapper = std::make_unique<PortMapper>(
-      media_loop_, link, [this, id, &traversal](const std::optional<SocketAddress>& address) {
-        log_(LogLevel::kInfo, fmt::format("link {:?} {} a port mapping", traversal.link.config.name,
-                                          address ? "has" : "no longer has"));
-        traversal.mapped_address = address;
-        refresh_link(id, traversal);
-      });
 } catch (const std::system_error& error) {
   traversals_.erase(id);
   log_(LogLevel::kWarning, fmt::format("link {:?} has no TCP fallback and no port mapping: {}",
@@ -220,7 +231,9 @@ void DeviceNetwork::handle_pool_map(const PoolMap& pool_map) {
 
 void DeviceNetwork::handle_translator(AddressTranslator translator) {
   network_loop_.post([this, targets = list_probe_targets(*servers_, translator)] {
-    if (discovery_) discovery_->set_probe_targets(targets);
+    if constexpr (kHasLinkDiscovery) {
+      if (discovery_) discovery_->set_probe_targets(targets);
+    }
   });
   if (translator == link_manager_.get_translator()) return;
   link_manager_.set_translator(std::move(translator));
@@ -241,7 +254,9 @@ void DeviceNetwork::report_version_mismatch(const std::string& description) {
 void DeviceNetwork::handle_unanswered_link() {
   resolver_.handle_unanswered_link();
   network_loop_.post([this] {
-    if (discovery_) discovery_->probe_addresses();
+    if constexpr (kHasLinkDiscovery) {
+      if (discovery_) discovery_->probe_addresses();
+    }
   });
 }
 

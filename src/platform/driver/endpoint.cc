@@ -1,6 +1,7 @@
 #include "roamlink/endpoint.h"
 
 #include <fmt/format.h>
+#include <sys/auxv.h>
 
 #include <cstdlib>
 #include <future>
@@ -39,7 +40,9 @@ std::optional<TransferId> find_current_completion(GuardedCore& guarded_core, std
 
 Result<std::filesystem::path> find_default_state_directory() {
   const auto read_variable = [](const char* name) {
-    const char* const value = secure_getenv(name);
+    // As secure_getenv, which bionic lacks.
+    const char* const value =
+        getauxval(AT_SECURE) != 0 ? nullptr : std::getenv(name);  // NOLINT(*-mt-unsafe)
     return std::filesystem::path(value == nullptr ? "" : value);
   };
   if (auto path = read_variable("ROAMLINK_STATE_DIR"); !path.empty()) return path;
@@ -170,7 +173,8 @@ Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int>
   const std::scoped_lock lock(links.get_addition_mutex());
   const auto open_link = [&] {
     return open_application_link(config, sockets, driver_->get_log(),
-                                 links.find_application_link(config.name));
+                                 links.find_application_link(config.name),
+                                 driver_->get_socket_binder());
   };
   Result<OpenLink> link = open_link();
   if (!link && link.error().code == ErrorCode::kAlreadyExists) {

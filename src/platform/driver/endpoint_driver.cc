@@ -7,7 +7,7 @@
 
 #include "crypto/bulk_primitives.h"
 #include "platform/control/control_socket.h"
-#include "platform/fleet/state_directory.h"
+#include "platform/state/state_directory.h"
 #include "roamlink/core_support.h"
 #include "roamlink/transfer_manager.h"
 
@@ -15,7 +15,8 @@ namespace roamlink {
 namespace {
 
 // The driver whose log function runs on this thread.
-thread_local const EndpointDriver* logging_driver =
+// The driver on whose behalf this thread runs a function of the application.
+thread_local const EndpointDriver* calling_driver =
     nullptr;  // NOLINT(*-non-const-global-variables)
 
 // In a child of fork(), the threads are gone and the descriptors are shared with the parent.
@@ -70,6 +71,15 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
           [this] { media_loop_.post([this] { core_.advance(); }); })),
       core_(media_loop_, log_),
       network_(core_, media_loop_, network_loop_, cache_, *identity_, options.network, log_) {
+  if (options.network.bind_socket) {
+    socket_binder_ = std::make_shared<SocketBinder>(
+        [this, bind_socket = options.network.bind_socket](std::string_view link_name, int socket) {
+          const EndpointDriver* const outer_driver = std::exchange(calling_driver, this);
+          const bool is_bound = bind_socket(link_name, socket);
+          calling_driver = outer_driver;
+          return is_bound;
+        });
+  }
   if (options.keeps_existing_record) core_.get_links().use_highest_ids();
   core_.start(identity_, {network_, get_system_random(), cache_, *transfer_storage_},
               {.transfer = options.transfer,
@@ -104,8 +114,9 @@ Result<void> EndpointDriver::start(const EndpointOptions& options) {
 
 void EndpointDriver::close() {
   if (core_.is_inherited()) return;
-  // A garbage collector can free the Endpoint within the log function, whose thread must be joined.
-  if (logging_driver == this) {
+  // A garbage collector can free the Endpoint within a function of the application, whose thread
+  // must be joined.
+  if (calling_driver == this) {
     if (auto driver = weak_from_this().lock()) {
       std::thread([driver = std::move(driver)] { driver->close(); }).detach();
     }
@@ -113,6 +124,7 @@ void EndpointDriver::close() {
   }
   std::call_once(close_flag_, [this] {
     core_.close();
+    if (socket_binder_) socket_binder_->close();
     inspection_server_.reset();
     media_thread_.reset();
     network_.close();
@@ -148,9 +160,9 @@ std::vector<TransferStatus> EndpointDriver::list_transfers() {
 void EndpointDriver::write_log(LogLevel level, std::string_view message) {
   if (!application_log_) return;
   disk_loop_.post([this, level, text = std::string(message)] {
-    logging_driver = this;
+    calling_driver = this;
     application_log_(level, text);
-    logging_driver = nullptr;
+    calling_driver = nullptr;
   });
 }
 

@@ -34,7 +34,8 @@ class EndpointDriver : public std::enable_shared_from_this<EndpointDriver> {
     return *endpoint.driver_;
   }
 
-  /// Does nothing in a child of fork(). Within the log function, it returns before it completes.
+  /// Does nothing in a child of fork(). Within a function of the application, it returns before it
+  /// completes.
   void close();
   /// See the methods of Endpoint.
   [[nodiscard]] EndpointStatus get_status();
@@ -44,6 +45,8 @@ class EndpointDriver : public std::enable_shared_from_this<EndpointDriver> {
   [[nodiscard]] FileStateCache& get_cache() { return cache_; }
   [[nodiscard]] LinkManager& get_link_manager() { return network_.get_link_manager(); }
   [[nodiscard]] const LogFunction& get_log() const { return log_; }
+  /// Returns null without NetworkOptions::bind_socket.
+  [[nodiscard]] std::shared_ptr<SocketBinder> get_socket_binder() const { return socket_binder_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
@@ -55,6 +58,7 @@ class EndpointDriver : public std::enable_shared_from_this<EndpointDriver> {
   std::string name_;
   LogFunction application_log_;
   LogFunction log_;  // Forwards to `application_log_` without blocking.
+  std::shared_ptr<SocketBinder> socket_binder_;
   EventLoop media_loop_;
   EventLoop network_loop_;
   EventLoop disk_loop_;

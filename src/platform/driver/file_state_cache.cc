@@ -6,9 +6,9 @@
 #include "crypto/pool_map.h"
 #include "directory/device_pool_map.h"
 #include "endpoint/departure_log.h"
-#include "platform/fleet/file_io.h"
-#include "platform/fleet/state_directory.h"
 #include "platform/io/clock.h"
+#include "platform/state/file_io.h"
+#include "platform/state/state_directory.h"
 
 namespace roamlink {
 namespace {

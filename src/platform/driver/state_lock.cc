@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink {
 namespace {

@@ -102,6 +102,8 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
   FileDescriptor descriptor(
       socket(to_native_family(family), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return make_system_error("cannot create a UDP socket");
+  if (options.hook && !options.hook(descriptor.get()))
+    return make_error(ErrorCode::kUnavailable, "bind_socket refused a UDP socket");
   apply_options(descriptor.get(), options);
   NativeAddress native = to_native_address(options.address, family);
   if (family == AddressFamily::kIpv6) native.ipv6.sin6_scope_id = options.scope_id;

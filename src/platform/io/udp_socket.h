@@ -7,6 +7,7 @@
 
 #include "platform/io/datagram_batch.h"
 #include "platform/io/file_descriptor.h"
+#include "platform/io/socket_hook.h"
 
 namespace roamlink {
 
@@ -33,6 +34,7 @@ struct UdpSocketOptions {
   /// The size in bytes of each kernel buffer; 0 keeps the default. Without CAP_NET_ADMIN the kernel
   /// limits it to net.core.rmem_max and wmem_max.
   int buffer_size = 0;
+  SocketHook hook;
 };
 
 /// Names an interface by its index or, for IPv4 if that is 0, by one of its addresses.

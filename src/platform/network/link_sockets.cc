@@ -36,9 +36,13 @@ SocketAddress select_advertised_address(const SocketAddress& bound_address,
 }
 
 Result<std::shared_ptr<UdpSocket>> open_group_socket(AddressFamily family,
-                                                     const MulticastInterface& interface) {
+                                                     const MulticastInterface& interface,
+                                                     SocketHook hook = {}) {
   const SocketAddress group = get_beacon_group(family);
-  return UdpSocket::open({.address = group, .scope_id = interface.index, .shares_port = true})
+  return UdpSocket::open({.address = group,
+                          .scope_id = interface.index,
+                          .shares_port = true,
+                          .hook = std::move(hook)})
       .and_then([&](UdpSocket socket) {
         return socket.join_multicast_group(group, interface).map([&] {
           return share_socket(std::move(socket));
@@ -53,35 +57,37 @@ int find_interface_index(const LinkConfig& config) {
 
 /// Makes `unicast` send beacons on its own interface, and opens the socket that receives them.
 Result<std::shared_ptr<UdpSocket>> enable_beacons(UdpSocket& unicast, const SocketAddress& address,
-                                                  const LinkConfig& config) {
+                                                  const OpenLink& link) {
   const AddressFamily family = address.get_family();
   const bool has_ipv4_address = family == AddressFamily::kIpv4 && !is_wildcard_address(address);
   const MulticastInterface interface {
-    has_ipv4_address ? 0 : find_interface_index(config), address
+    has_ipv4_address ? 0 : find_interface_index(link.config), address
   };
   if (!has_ipv4_address && interface.index == 0) {
     return make_error(ErrorCode::kNotFound, "no interface has the link's name");
   }
   return unicast.set_multicast_interface(interface).and_then(
-      [&] { return open_group_socket(family, interface); });
+      [&] { return open_group_socket(family, interface, link.get_socket_hook()); });
 }
 
-Result<std::shared_ptr<UdpSocket>> bind_socket(const SocketAddress& address,
-                                               const LinkConfig& config,
-                                               const std::optional<OpenLink>& replaced_link) {
+Result<std::shared_ptr<UdpSocket>> open_unicast_socket(
+    const SocketAddress& address, const OpenLink& link,
+    const std::optional<OpenLink>& replaced_link) {
   if (replaced_link) {
     for (const LinkSockets& sockets : replaced_link->sockets) {
       if (sockets.unicast->get_local_address() == address) return sockets.unicast;
     }
   }
   return UdpSocket::open({.address = address,
-                          .scope_id = find_interface_index(config),
-                          .buffer_size = kSocketBufferSize})
+                          .scope_id = find_interface_index(link.config),
+                          .buffer_size = kSocketBufferSize,
+                          .hook = link.get_socket_hook()})
       .map(share_socket);
 }
 
 Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const int> descriptors,
-                                       const std::optional<OpenLink>& replaced_link) {
+                                       const std::optional<OpenLink>& replaced_link,
+                                       std::shared_ptr<SocketBinder> binder) {
   if (config.name.empty() || config.name.size() > kMaxLinkNameSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       fmt::format("the name must have 1 to {} bytes", kMaxLinkNameSize));
@@ -94,11 +100,11 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
   if (socket_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "it has neither an address nor a socket");
   }
-  OpenLink link{.config = config};
+  OpenLink link{.config = config, .binder = std::move(binder)};
   link.config.addresses.clear();
   for (std::size_t index = 0; index < socket_count; ++index) {
     const auto socket = descriptors.empty()
-                            ? bind_socket(config.addresses[index], config, replaced_link)
+                            ? open_unicast_socket(config.addresses[index], link, replaced_link)
                             : duplicate_socket(descriptors[index]).map(share_socket);
     if (!socket) return tl::unexpected(socket.error());
     const SocketAddress address = select_advertised_address((*socket)->get_local_address(), config);
@@ -112,6 +118,11 @@ Result<OpenLink> open_supplied_sockets(const LinkConfig& config, std::span<const
 }
 
 }  // namespace
+
+SocketHook OpenLink::get_socket_hook() const {
+  if (!binder) return {};
+  return std::bind_front(&SocketBinder::bind_socket, binder, config.name);
+}
 
 bool OpenLink::uses_nat64() const {
   const std::optional<SocketAddress> ipv4 = find_address(AddressFamily::kIpv4);
@@ -147,7 +158,7 @@ std::shared_ptr<UdpSocket> open_beacon_socket(const OpenLink& link, const Socket
   if (!has_beacons(link.config.kind)) return nullptr;
   const auto socket = link.interface_index != 0
                           ? open_group_socket(address.get_family(), {link.interface_index})
-                          : enable_beacons(unicast, address, link.config);
+                          : enable_beacons(unicast, address, link);
   if (!socket) {
     log(LogLevel::kWarning,
         fmt::format("link {:?} receives no {} beacons: {}", link.config.name,
@@ -159,8 +170,10 @@ std::shared_ptr<UdpSocket> open_beacon_socket(const OpenLink& link, const Socket
 
 Result<OpenLink> open_application_link(const LinkConfig& config, std::span<const int> descriptors,
                                        const LogFunction& log,
-                                       const std::optional<OpenLink>& replaced_link) {
-  Result<OpenLink> link = open_supplied_sockets(config, descriptors, replaced_link);
+                                       const std::optional<OpenLink>& replaced_link,
+                                       std::shared_ptr<SocketBinder> binder) {
+  Result<OpenLink> link =
+      open_supplied_sockets(config, descriptors, replaced_link, std::move(binder));
   if (!link) {
     return make_error(link.error().code,
                       fmt::format("cannot add link {:?}: {}", config.name, link.error().message));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "platform/io/udp_socket.h"
+#include "platform/network/socket_binder.h"
 #include "roamlink/endpoint_options.h"
 #include "roamlink/link.h"
 
@@ -33,7 +34,11 @@ struct OpenLink {
   /// False during a short loss of the carrier. Nothing is sent then: the kernel would fail to
   /// resolve the gateway's address, and wait for 1 s before it tries again.
   bool has_carrier = true;
+  /// Null unless the application has added the link and ties its sockets to a network.
+  std::shared_ptr<SocketBinder> binder;
 
+  /// Returns the hook for every socket that is created for this link.
+  [[nodiscard]] SocketHook get_socket_hook() const;
   /// Returns whether the link has routable IPv6 and no routable IPv4, so that it tries NAT64.
   [[nodiscard]] bool uses_nat64() const;
   /// Returns `config`, with a wildcard as its IPv4 address for NAT64.
@@ -60,6 +65,7 @@ struct OpenLink {
 /// `replaced_link` that is bound to one of the addresses is shared.
 [[nodiscard]] Result<OpenLink> open_application_link(
     const LinkConfig& config, std::span<const int> descriptors, const LogFunction& log,
-    const std::optional<OpenLink>& replaced_link = {});
+    const std::optional<OpenLink>& replaced_link = {},
+    std::shared_ptr<SocketBinder> binder = nullptr);
 
 }  // namespace roamlink

@@ -52,8 +52,11 @@ bool bind_socket(int descriptor, const SocketAddress& address) {
 }  // namespace
 
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote, const SocketAddress& source,
-                                          int interface_index, int max_segment_size) {
+                                          int interface_index, int max_segment_size,
+                                          const SocketHook& hook) {
   FileDescriptor descriptor = create_tcp_socket(remote.get_family());
+  if (descriptor.is_valid() && hook && !hook(descriptor.get()))
+    return make_error(ErrorCode::kUnavailable, "bind_socket refused a TCP socket");
   const NativeAddress native = to_native_address(remote, remote.get_family());
   if (!descriptor.is_valid() ||
       !set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, max_segment_size) ||

@@ -2,6 +2,7 @@
 
 #include "base/time_util.h"
 #include "platform/io/file_descriptor.h"
+#include "platform/io/socket_hook.h"
 #include "roamlink/address.h"
 
 // Non-blocking TCP sockets with the options that real-time traffic needs.
@@ -18,7 +19,8 @@ inline constexpr int kMinSegmentSize = 516;
 [[nodiscard]] Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote,
                                                         const SocketAddress& source,
                                                         int interface_index,
-                                                        int max_segment_size = kDefaultSegmentSize);
+                                                        int max_segment_size = kDefaultSegmentSize,
+                                                        const SocketHook& hook = {});
 /// Accepted sockets inherit the options.
 [[nodiscard]] Result<FileDescriptor> listen_on_tcp_address(const SocketAddress& address);
 

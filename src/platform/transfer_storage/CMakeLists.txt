@@ -1,1 +1,1 @@
-roamlink_add_module(transfer_storage roamlink_fleet roamlink_transfer PkgConfig::sqlite Threads::Threads)
+roamlink_add_module(transfer_storage roamlink_platform_state roamlink_transfer PkgConfig::sqlite Threads::Threads)

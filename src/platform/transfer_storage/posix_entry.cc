@@ -10,7 +10,7 @@
 #include <filesystem>
 #include <utility>
 
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 
 namespace roamlink {
 namespace {

@@ -15,7 +15,7 @@
 #include <fstream>
 #include <utility>
 
-#include "platform/fleet/file_io.h"
+#include "platform/state/file_io.h"
 #include "platform/transfer_storage/posix_entry.h"
 
 namespace roamlink {

@@ -60,8 +60,13 @@ class ThreadedTransferStorage final : public TransferStorage {
   }
 
   ~ThreadedTransferStorage() override {
-    const std::scoped_lock lock(detached_target_->mutex);
-    detached_target_->storage = nullptr;
+    {
+      const std::scoped_lock lock(detached_target_->mutex, mutex_);
+      detached_target_->storage = nullptr;
+      is_stopping_ = true;
+    }
+    task_condition_.notify_all();
+    for (std::thread& worker : workers_) worker.join();
   }
 
   void submit_detached_task(StorageTask task, TimePoint now) override {
@@ -124,15 +129,14 @@ class ThreadedTransferStorage final : public TransferStorage {
     wake_driver_();
   }
 
-  void start_worker() {
-    workers_.emplace_back(std::bind_front(&ThreadedTransferStorage::run_worker, this));
-  }
+  void start_worker() { workers_.emplace_back(&ThreadedTransferStorage::run_worker, this); }
 
-  void run_worker(const std::stop_token& stop_token) {
+  void run_worker() {
     block_signals();
     std::unique_lock lock(mutex_);
-    // After a stop request, the wait fails only when no task is ready.
-    while (task_condition_.wait(lock, stop_token, [this] { return !ready_transfers_.empty(); })) {
+    while (true) {
+      task_condition_.wait(lock, [this] { return is_stopping_ || !ready_transfers_.empty(); });
+      if (ready_transfers_.empty()) return;
       const auto entry = tasks_.find(ready_transfers_.front());
       ready_transfers_.pop();
       StorageTask task = std::move(entry->second.front());
@@ -140,7 +144,7 @@ class ThreadedTransferStorage final : public TransferStorage {
       lock.unlock();
       StorageCallback callback = std::exchange(task, nullptr)(file_system_);
       lock.lock();
-      const bool should_wake_driver = callbacks_.empty() && !stop_token.stop_requested();
+      const bool should_wake_driver = callbacks_.empty() && !is_stopping_;
       callbacks_.push(std::move(callback));
       if (entry->second.empty()) {
         tasks_.erase(entry);
@@ -156,14 +160,14 @@ class ThreadedTransferStorage final : public TransferStorage {
   std::function<void()> wake_driver_;
   PosixFileSystem file_system_;
   std::mutex mutex_;
-  std::condition_variable_any task_condition_;
+  std::condition_variable task_condition_;
   /// Has an entry for each transfer with a queued or running task.
   std::map<TransferId, std::queue<StorageTask>> tasks_;
   std::queue<TransferId> ready_transfers_;  ///< Have a queued task and no running one.
   std::queue<StorageCallback> callbacks_;
   std::shared_ptr<DetachedTarget> detached_target_ = std::make_shared<DetachedTarget>(this);
-  /// Last, so that they are joined before the other members are destroyed.
-  std::vector<std::jthread> workers_;
+  bool is_stopping_ = false;  ///< The workers end once no task is ready.
+  std::vector<std::thread> workers_;
 };
 
 }  // namespace

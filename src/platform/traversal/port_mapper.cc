@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/close_range.h>
 #include <miniupnpc/miniupnpc.h>
 #include <miniupnpc/upnpcommands.h>
 #include <natpmp.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -139,7 +141,7 @@ std::optional<Mapping> request_upnp_mapping(const SocketAddress& local,
 /// Gives the calling thread a descriptor table of its own, in which stderr is /dev/null and no
 /// other descriptor of the process exists. Needs Linux 5.9.
 bool detach_descriptor_table() {
-  if (close_range(STDERR_FILENO, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  if (syscall(SYS_close_range, STDERR_FILENO, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
   return dup2(open("/dev/null", O_WRONLY | O_CLOEXEC), STDERR_FILENO) == STDERR_FILENO;
 }
 

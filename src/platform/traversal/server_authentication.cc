@@ -28,8 +28,10 @@ class HandshakeAttempt {
         remote_(remote),
         on_success_(std::move(on_success)) {}
 
-  void open_udp_socket(const SocketAddress& source, int interface_index) {
-    if (auto socket = UdpSocket::open({source.with_port(0), interface_index})) {
+  void open_udp_socket(const SocketAddress& source, const OpenLink& link) {
+    if (auto socket = UdpSocket::open({.address = source.with_port(0),
+                                       .interface_index = link.interface_index,
+                                       .hook = link.get_socket_hook()})) {
       udp_socket_ = std::move(*socket);
       watcher_.emplace(loop_, udp_socket_->get_descriptor(), [this] {
         for (const ReceivedDatagram& datagram : udp_socket_->receive_batch(batch_)) {
@@ -39,8 +41,9 @@ class HandshakeAttempt {
     }
   }
 
-  void open_connection(const SocketAddress& source, int interface_index, Bytes preface) {
-    if (auto socket = connect_tcp_socket(remote_, source, interface_index)) {
+  void open_connection(const SocketAddress& source, const OpenLink& link, Bytes preface) {
+    if (auto socket = connect_tcp_socket(remote_, source, link.interface_index, kDefaultSegmentSize,
+                                         link.get_socket_hook())) {
       const auto handle_frames = [this](std::span<const StreamFrame> frames) {
         for (const StreamFrame& frame : frames) handle_reply(frame.payload, tcp_cookie_);
       };
@@ -113,10 +116,8 @@ std::optional<SocketAddress> find_authentic_address(const ServerInfo& server,
       const auto source = remote ? link.find_address(remote->get_family()) : std::nullopt;
       if (!initiator || !remote || !source) continue;
       HandshakeAttempt& attempt = attempts.emplace_back(loop, *initiator, *remote, record_success);
-      attempt.open_connection(*source, link.interface_index,
-                              encode_stream_preface(server.public_key));
-      if (transports == Transports::kTcpAndUdp)
-        attempt.open_udp_socket(*source, link.interface_index);
+      attempt.open_connection(*source, link, encode_stream_preface(server.public_key));
+      if (transports == Transports::kTcpAndUdp) attempt.open_udp_socket(*source, link);
     }
   }
   Timer timer(loop, [&] { loop.stop(); });

@@ -95,7 +95,8 @@ void ServerStream::open_connection(const Attempt& attempt, Bytes preface,
   const bool uses_tls = attempt.transport.second;
   Result<FileDescriptor> socket = connect_tcp_socket(
       attempt.addresses.remote.with_port(uses_tls ? server_.tls_port : server_.base_port),
-      attempt.addresses.source, context_.link.interface_index, context_.max_segment_size);
+      attempt.addresses.source, context_.link.interface_index, context_.max_segment_size,
+      context_.link.get_socket_hook());
   if (!socket) return;
 
   std::optional<TlsSession> tls;

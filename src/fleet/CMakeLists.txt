@@ -1,0 +1,1 @@
+roamlink_add_module(fleet roamlink_platform_state absl::strings)

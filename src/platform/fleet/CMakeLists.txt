@@ -1,1 +1,0 @@
-roamlink_add_module(fleet roamlink_crypto roamlink_platform_io absl::strings)

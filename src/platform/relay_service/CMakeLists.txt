@@ -1,4 +1,0 @@
-pkg_check_modules(xdp REQUIRED IMPORTED_TARGET GLOBAL libbpf libxdp)
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
-roamlink_add_module(relay_service roamlink_relay roamlink_platform_network roamlink_fleet)
-target_link_libraries(roamlink_relay_service PRIVATE PkgConfig::xdp PkgConfig::xxhash)

@@ -1,0 +1,1 @@
+roamlink_add_module(platform_state roamlink_crypto roamlink_platform_io)

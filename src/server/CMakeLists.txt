@@ -1,0 +1,1 @@
+roamlink_add_subdirectories()

@@ -1,0 +1,4 @@
+find_package(SQLite3 REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+roamlink_add_module(registry_service roamlink_registry roamlink_platform_io roamlink_platform_state)
+target_link_libraries(roamlink_registry_service PRIVATE SQLite::SQLite3 PkgConfig::xxhash)

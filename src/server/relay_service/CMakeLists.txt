@@ -1,0 +1,4 @@
+pkg_check_modules(xdp REQUIRED IMPORTED_TARGET GLOBAL libbpf libxdp)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+roamlink_add_module(relay_service roamlink_relay roamlink_platform_network roamlink_platform_state)
+target_link_libraries(roamlink_relay_service PRIVATE PkgConfig::xdp PkgConfig::xxhash)

@@ -1,0 +1,1 @@
+roamlink_add_module(stream_service roamlink_platform_stream)
