@@ -10,7 +10,7 @@ BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 
 .PHONY: build test test-debug test-asan test-tsan test-aarch64 test-install test-systemd fuzz
 .PHONY: test-known-issues package demo bench lint format configure clean
-.PHONY: compile-debug compile-asan compile-tsan compile-aarch64
+.PHONY: compile-debug compile-asan compile-tsan compile-aarch64 compile-phone test-phone
 .NOTPARALLEL:
 
 build: configure
@@ -32,6 +32,13 @@ compile-aarch64: packages/build+aarch64
 	scripts/create_aarch64_sysroot.sh
 	cmake --preset aarch64
 	cmake --build --preset aarch64 --parallel $(JOBS)
+
+compile-phone: packages/build+phone
+	cmake --preset phone
+	cmake --build --preset phone --parallel $(JOBS)
+
+test-phone: packages/lab+test compile-phone build
+	$(PYTHON) -m pytest -m phone_build tests/phone
 
 test-debug test-asan test-tsan test-aarch64: test-%: compile-%
 	ctest --preset $* --parallel $(JOBS)
@@ -69,7 +76,7 @@ format: packages/lint
 	scripts/lint.sh --fix --no-tidy
 
 clean:
-	rm -rf build build-aarch64 build-asan build-debug build-fuzz build-lint build-tsan dist
+	rm -rf build build-aarch64 build-asan build-debug build-fuzz build-lint build-phone build-tsan dist
 
 # packages/A+B installs scripts/packages/{A,B}.txt. It comes first, so sudo asks before the build.
 packages/%:

@@ -35,7 +35,7 @@ OffsetRange OffsetFilter::Route::get_likely_range(Duration usual_delay, Duration
     const Duration unusual_delay = std::max(delay - std::max(usual_delay, sustained_delay), {});
     const Duration trust =
         kDelayJitter +
-        idle_duration / kTrustDivisor * std::max(delay / (2 * kUsualLinkDelay), std::int64_t{1});
+        idle_duration / kTrustDivisor * std::max(delay / (2 * kUsualLinkDelay), Duration::rep{1});
     // The lowest RTT may exceed the idle one by as much as the next lowest exceeds it.
     delay -= std::max(std::min((second_rtt - min_rtt) / 2, unusual_delay),
                       std::min(unusual_delay, max_doubt) - trust);

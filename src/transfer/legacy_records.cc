@@ -129,8 +129,9 @@ Duration decode_uptime(ByteView content) {
 }
 
 /// Parses "ID-KEY.marker" or "ID-KEY.marker.SIZE-TIME". Returns false for any other `name`.
-bool parse_marker_name(const std::string& name, LegacyFiles& files) {
-  const std::vector<std::string> parts = absl::StrSplit(name, absl::ByAnyChar("-."));
+bool parse_marker_name(std::string name, LegacyFiles& files) {
+  std::ranges::replace(name, '-', '.');
+  const std::vector<std::string> parts = absl::StrSplit(name, '.');
   const std::optional<TransferId> id = parse_transfer_id(parts[0]);
   if (!id || parts.size() < 3 || parts[2] != "marker") return false;
   std::pair<std::uint64_t, std::uint64_t> version;

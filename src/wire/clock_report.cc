@@ -17,7 +17,8 @@ constexpr std::int64_t kMaxUnitCount = (1 << 28) - 1;
 
 template <typename Unit>
 void write_duration(Duration duration, ByteWriter& writer) {
-  writer.write_varint(std::min(std::chrono::ceil<Unit>(duration).count(), kMaxUnitCount));
+  writer.write_varint(
+      std::min<std::int64_t>(std::chrono::ceil<Unit>(duration).count(), kMaxUnitCount));
 }
 
 template <typename Unit>

@@ -372,3 +372,20 @@ def test_group_call_names_speakers_and_members(caller, callee):
     while (event := wait_for_event(caller, events.GroupMember)).reason != "peer_close":
         pass
     assert (event.peer, event.state, event.can_hear) == ("bob", "left", False)
+
+
+def test_link_whose_socket_is_refused_is_not_added(alice, callee, caplog):
+    def bind_socket(link_name, _):
+        if link_name == "lost":
+            raise OSError("the network is gone")
+
+    options = {"discovers_links": False, "bind_socket": bind_socket}
+    with roamlink.Endpoint(alice.state_directory, **options) as caller:
+        with pytest.raises(roamlink.RoamlinkError, match="bind_socket refused"):
+            caller.add_link("lost", "cellular", addresses=["127.0.0.1:0"])
+        assert "the network is gone" in caplog.text
+        caller.add_link("lte", "cellular", addresses=["127.0.0.1:0"])
+        call = caller.open_call("bob")
+        answered = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
+        exchange_frame(call, answered, b"over the remaining link")
+        assert {path.link for path in caller.list_paths("bob")} == {"lte"}

@@ -156,10 +156,7 @@ class _EventReceiver:
         return True
 
 
-def _wrap_bind_socket(bind_socket: Callable[[str, socket.socket], None] | None) -> object:
-    if bind_socket is None:
-        return _native.BindSocketFunction()
-
+def _wrap_bind_socket(bind_socket: Callable[[str, socket.socket], None]) -> object:
     def try_bind_socket(_context: object, link_name: bytes, descriptor: int) -> bool:
         try:
             with socket.socket(fileno=os.dup(descriptor)) as duplicate:
@@ -204,7 +201,9 @@ class Endpoint:
 
         `bind_socket` receives a link's name and a new socket, and raises to refuse that socket.
         """
-        bind_function = _wrap_bind_socket(bind_socket)
+        bind_function = (
+            _wrap_bind_socket(bind_socket) if bind_socket else _native.BindSocketFunction(0)
+        )
         options = _native.create_struct(
             _native.EndpointOptions,
             state_directory=encode_text(state_directory),

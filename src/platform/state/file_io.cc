@@ -14,6 +14,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <sstream>
 #include <string>
 #include <system_error>
 
@@ -44,6 +45,17 @@ Result<void> synchronize_path(const std::filesystem::path& path, int flags,
   });
 }
 
+/// Returns the major and the minor number, or zeros if they are unknown.
+std::pair<int, int> read_kernel_version() {
+  utsname system{};
+  uname(&system);
+  std::istringstream release(std::data(system.release));
+  std::pair<int, int> version;
+  char separator = 0;
+  release >> version.first >> separator >> version.second;
+  return version;
+}
+
 /// On FUSE, syncfs(2) succeeds without reaching the daemon, and a network file system need not pass
 /// it to its server. Before Linux 5.8, it reports no writeback error.
 bool has_reliable_syncfs(const std::filesystem::path& path) {
@@ -51,10 +63,9 @@ bool has_reliable_syncfs(const std::filesystem::path& path) {
                                                      BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
                                                      TMPFS_MAGIC,       OVERLAYFS_SUPER_MAGIC};
   struct statfs status {};
-  utsname system{};
   return statfs(path.c_str(), &status) == 0 &&
          std::ranges::count(kLocalTypes, static_cast<std::uint32_t>(status.f_type)) > 0 &&
-         uname(&system) == 0 && strverscmp(std::data(system.release), "5.8") >= 0;
+         read_kernel_version() >= std::pair(5, 8);
 }
 
 /// Syncs each regular file and directory below `directory`, and then `directory`. Skips the entries

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -42,7 +43,8 @@ int get_directory_descriptor(const PosixEntry& entry) {
 
 bool is_in_removed_directory(const PosixEntry& entry) {
   char unused = 0;
-  return entry.directory && getdents64(entry.directory->get(), &unused, 0) < 0 && errno == ENOENT;
+  return entry.directory && syscall(SYS_getdents64, entry.directory->get(), &unused, 0) < 0 &&
+         errno == ENOENT;
 }
 
 /// For a name that they do not permit, exfat-fuse gives ENOENT and Android's storage EPERM.
