@@ -104,6 +104,8 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
+  needs.has_many_listeners =
+      needs.prefers_fan_out && links_.get_group_sender().has_many_listeners();
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
   return needs;
 }
@@ -120,6 +122,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .reported_slack = get_connection_needs(now).reported_slack,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
+          .has_many_listeners = call.member && links_.get_group_sender().has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
 }
 
@@ -183,6 +186,14 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   }
 }
 
+PathSnapshot FrameSender::include_copy_delay(PathSnapshot primary, TimePoint now) const {
+  if (primary.kind != PathKind::kDirect || primary.has_shortage || plan_.copies.empty())
+    return primary;
+  if (const std::optional<PathSnapshot> copy = paths_.find_snapshot(plan_.copies.front(), now))
+    primary.base_delay = std::max(primary.base_delay, copy->base_delay);
+  return primary;
+}
+
 void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
                                    bool ignores_packing, TimePoint now) {
   FrameList waiting;
@@ -193,7 +204,7 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
   }
   if (waiting.empty()) return;
   const StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
-  const Encoding encoding = select_encoding(primary, needs, tuning_);
+  const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);
   PacketHistory& history = get_stream(call.id).history;
   if (ignores_packing) history.announced_frame_count = 1;
   const FramePlan plan = schedule_frame(waiting, primary, needs, encoding, history, now);
