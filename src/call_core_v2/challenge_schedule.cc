@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kRenewalInterval = 4350ms;
 // A path that would replace the primary, but is suspended, is challenged this often.
 constexpr Duration kAdoptionInterval = 1s;
-// With a longer RTT, one response leaves no time for the first feedback while media flows elsewhere.
+// With a longer RTT, one response leaves no time for the first feedback while media flows
+// elsewhere.
 constexpr Duration kMaxSingleChallengeRtt = 120ms;
 // The first `kMaxUnansweredCount` challenges are a round, with doubling intervals. These follow.
 constexpr std::array<Duration, 6> kRetryDelays{700ms, 2s, 5s, 20s, 60s, kExplorationInterval};
@@ -37,7 +38,8 @@ bool lacks_timely_relay(const Path& path, const CheckSituation& situation) {
 bool has_better_pair(const Path& path, const CheckSituation& situation) {
   const TimePoint now = situation.now;
   // Files use all pairs of links, and without relays any of them may be the only one that works.
-  const bool is_per_link_pair = situation.needs_direct_path || lacks_timely_relay(path, situation) ||
+  const bool is_per_link_pair = situation.needs_direct_path ||
+                                lacks_timely_relay(path, situation) ||
                                 situation.demand.activity == Activity::kTransferring;
   // In silence, one pair on a LAN or mesh is enough, and its renewals replace the keepalives.
   const bool is_per_link = is_per_link_pair || situation.had_media;
@@ -48,7 +50,8 @@ bool has_better_pair(const Path& path, const CheckSituation& situation) {
       return false;
     }
     if (other.has_lease(now)) return true;
-    // A pair that is being checked holds back the next for one attempt, or an unlikely one for a round.
+    // A pair that is being checked holds back the next for one attempt, or an unlikely one for a
+    // round.
     const int max_count = path.priority == PairPriority::kLow ? kMaxUnansweredCount - 1 : 1;
     return !situation.needs_direct_path && !path.has_lease(now) &&
            other.challenge_count <= max_count && !has_silent_far_end(other, situation);
@@ -110,7 +113,8 @@ TimePoint get_final_answer_time(const Path& path) {
     return kNever;
   }
   // Files request none, and are acknowledged anyway.
-  return path.traffic->media_time + kPauseDuration + (path.traffic->meter ? Duration{} : path.latest_rtt);
+  return path.traffic->media_time + kPauseDuration +
+         (path.traffic->meter ? Duration{} : path.latest_rtt);
 }
 
 /// For a path with a lease and no unanswered challenge.
@@ -122,7 +126,8 @@ TimePoint get_renewal_time(const Path& path, const CheckSituation& situation) {
   // Only an answer tells which of the leased paths has survived what has hit the primary.
   if (situation.doubt_time != kNever && path.check_time < situation.doubt_time)
     return situation.doubt_time + kRescueDelay;
-  const bool is_suspended = situation.demand.has_media() && !situation.metrics.is_ready(path, situation.now);
+  const bool is_suspended =
+      situation.demand.has_media() && !situation.metrics.is_ready(path, situation.now);
   return std::min({final_time, path.lease_time + kRenewalInterval,
                    is_suspended ? get_resumption_time(path, situation) : kNever});
 }
@@ -170,15 +175,16 @@ TimePoint get_backoff_time(const Path& path, const CheckSituation& situation) {
   }
   const std::size_t retry_count = path.challenge_count - kMaxUnansweredCount;
   const Duration delay = kRetryDelays.at(std::min(retry_count, kRetryDelays.size() - 1));
-  return path.check_time +
-         (situation.needs_direct_path && has_worked ? std::min(delay, kMaxNeededRetryDelay) : delay);
+  return path.check_time + (situation.needs_direct_path && has_worked
+                                ? std::min(delay, kMaxNeededRetryDelay)
+                                : delay);
 }
 
 Priority select_challenge_priority(const Path& path, const CheckSituation& situation) {
   const TimePoint now = situation.now;
   // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
-  if (path.challenge_count < kMaxUnansweredCount && !situation.metrics.is_link_congested(path.link) &&
-      lacks_timely_relay(path, situation)) {
+  if (path.challenge_count < kMaxUnansweredCount &&
+      !situation.metrics.is_link_congested(path.link) && lacks_timely_relay(path, situation)) {
     return Priority::kRecovery;
   }
   if (path.kind != PathKind::kLocal) {
@@ -188,7 +194,8 @@ Priority select_challenge_priority(const Path& path, const CheckSituation& situa
       return Priority::kExploration;
     }
     // The checks of all listeners of a group would fill a thin link.
-    if (situation.demand.prefers_fan_out && !situation.lacks_working_primary) return Priority::kUpkeep;
+    if (situation.demand.prefers_fan_out && !situation.lacks_working_primary)
+      return Priority::kUpkeep;
   }
   return situation.had_media || path.is_triggered || path.has_lease(now) ? Priority::kRecovery
                                                                          : Priority::kUpkeep;

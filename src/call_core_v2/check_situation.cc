@@ -21,7 +21,8 @@ CheckSituation assess_situation(const PathTable& table, const PathMetrics& metri
   const Path* primary = demand.primary ? table.find_path(*demand.primary) : nullptr;
   CheckSituation situation{table, metrics, demand, now, primary};
   // Without media, a connection has no recent measurement of the links.
-  situation.is_crowded = metrics.is_crowded(now) || (!demand.has_media() && metrics.is_contended(now));
+  situation.is_crowded =
+      metrics.is_crowded(now) || (!demand.has_media() && metrics.is_contended(now));
   situation.had_media = demand.has_media() || now - demand.media_time < kMediaMemory;
   if (demand.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt()) {
     situation.doubt_time = primary->suspect_time;
@@ -37,8 +38,9 @@ CheckSituation assess_situation(const PathTable& table, const PathMetrics& metri
     if (!path.is_relayed()) continue;
     situation.relays_files |= path.traffic && path.traffic->media_time > path.traffic->voice_time &&
                               now - path.traffic->media_time < kPauseDuration;
-    has_relay = has_relay || (path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
-                              metrics.is_link_up(path.link) && situation.is_timely(path));
+    has_relay =
+        has_relay || (path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
+                      metrics.is_link_up(path.link) && situation.is_timely(path));
   }
   situation.needs_direct_path = !has_relay || now >= situation.search_time ||
                                 std::ranges::none_of(table.get_peer_candidates().links, is_in_pool);

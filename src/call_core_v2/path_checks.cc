@@ -85,7 +85,8 @@ void PathChecks::plan_spare_checks(const CheckSituation& situation) {
   } else if (untried != nullptr && !situation.is_crowded) {
     add_check(*untried, get_backoff_time(*untried, situation), Priority::kExploration);
   }
-  const TimePoint earliest_time = (oldest != nullptr ? oldest->check_time : now) + kExplorationInterval;
+  const TimePoint earliest_time =
+      (oldest != nullptr ? oldest->check_time : now) + kExplorationInterval;
   if (earliest_time > now) exploration_time_ = std::max(exploration_time_, earliest_time);
   if (oldest != nullptr) add_check(*oldest, exploration_time_, Priority::kExploration);
 }

@@ -90,7 +90,8 @@ void PathSet::add_hint(const SocketAddress& address, std::optional<LinkId> link)
     Path& path = table_.learn_address(*local, address, std::nullopt);
     // A beacon has just shown that the pair works in one direction.
     if (link && path.kind == PathKind::kLocal) path.priority = PairPriority::kHigh;
-    path.is_triggered |= link && path.state == PathState::kFailed && demand_.activity != Activity::kIdle;
+    path.is_triggered |=
+        link && path.state == PathState::kFailed && demand_.activity != Activity::kIdle;
   }
 }
 

@@ -13,7 +13,8 @@ constexpr Duration kMinSlowProbeInterval = 500ms;
 constexpr Duration kMaxProbeInterval = 4s;
 
 /// For a path that is suspect or has failed. Its last request left at `request_time`.
-TimePoint get_retry_time(const Path& path, TimePoint request_time, const CheckSituation& situation) {
+TimePoint get_retry_time(const Path& path, TimePoint request_time,
+                         const CheckSituation& situation) {
   const PathMetrics& metrics = situation.metrics;
   if (!situation.demand.has_media()) {
     const bool lacks_final_report =
@@ -24,7 +25,8 @@ TimePoint get_retry_time(const Path& path, TimePoint request_time, const CheckSi
   }
   if (situation.has_usable_path) {
     // The link's own proofs find out when it returns.
-    if (!metrics.is_link_up(path.link) || metrics.has_relay_failed(path, situation.now)) return kNever;
+    if (!metrics.is_link_up(path.link) || metrics.has_relay_failed(path, situation.now))
+      return kNever;
     // A crowded link needs one standby relay and no more.
     if (situation.is_crowded && metrics.find_relayed_path(path.link, situation.now) != &path)
       return kNever;
@@ -60,7 +62,8 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
   const TimePoint request_time =
       std::max(path.check_time, path.traffic ? path.traffic->request_time : kDistantPast);
   // The probes of a group have shown the failure already, for all listeners.
-  if (path.state != PathState::kFailed && metrics.get_state(path, situation.now) == PathState::kFailed)
+  if (path.state != PathState::kFailed &&
+      metrics.get_state(path, situation.now) == PathState::kFailed)
     return kNever;
   if (path.is_in_doubt()) return get_retry_time(path, request_time, situation);
   if (situation.search_time != kNever && request_time < situation.doubt_time &&

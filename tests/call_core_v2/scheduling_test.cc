@@ -80,6 +80,34 @@ TEST_F(SelectPathsTest, StartsOnBothLinksThroughOneRelay) {
   EXPECT_THAT(plan_.probes, IsEmpty());
 }
 
+TEST_F(SelectPathsTest, LeavesAMarginalPathForAFasterOneWhateverItsCost) {
+  for (PathSnapshot& path : paths_) {
+    path.base_delay = path.link == kWifi ? 88ms : 70ms;
+    path.cost = path.link == kWifi ? 88ms : 120ms;
+  }
+  EXPECT_EQ(get_path(update_plan().primary.value()).link, kLte);
+}
+
+TEST_F(SelectPathsTest, PrefersARelayToAMuchSlowerDirectPath) {
+  add_direct_path(PathKind::kDirect);
+  get_path(kWifiDirect).base_delay = get_path(kWifiDirect).cost = 75ms;
+  EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
+}
+
+TEST_F(SelectPathsTest, CopyOfADirectPathGoesToAnotherLinkOfThePeer) {
+  paths_.clear();
+  for (const auto& [link, remote] : {std::pair(kWifi, kWifi), {kLte, kWifi}, {kLte, kLte}}) {
+    const auto id = static_cast<PathId>(paths_.size());
+    PathSnapshot& path = paths_.emplace_back(make_path(id, link, {}, link == kWifi ? 10ms : 50ms));
+    path.kind = PathKind::kDirect;
+    path.state = PathState::kUsable;
+    path.far_end = SocketAddress{}.with_port(to_underlying(remote));
+    path.remote_link = remote;
+  }
+  links_[1].takes_copies = true;
+  EXPECT_THAT(update_plan().copies, ElementsAre(PathId{2}));
+}
+
 TEST_F(SelectPathsTest, CopiesByRoomModeAndPriority) {
   struct Row {
     RedundancyMode mode;
