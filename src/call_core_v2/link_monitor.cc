@@ -14,7 +14,10 @@ constexpr Duration kAssumedPacketInterval = 20ms;
 // A larger rise of the least RTT is a new route.
 constexpr Duration kRouteChangeRtt = 4ms;
 // Longer than a burst of other traffic.
-constexpr Duration kMinPlateauDuration = 500ms;
+constexpr Duration kMinPlateauDuration = 1s;
+// A longer constant delay is probably a full queue, and so is any soon after a move.
+constexpr Duration kMaxRouteStep = 100ms;
+constexpr Duration kCrowdDuration = 10s;
 // For the timers of the sender's application and of the relay.
 constexpr Duration kTimerMargin = 4ms;
 // A sleeping radio needs this long to send its first packet.
@@ -99,6 +102,7 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
                                      TimePoint now) {
   const TimePoint send_time = expand_hop_time(report.echo, now);
   Uplink& uplink = ensure_uplink(relay, now);
+  const bool is_first = uplink.min_rtt == Duration::max();
   uplink.report_time = now;
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
@@ -116,15 +120,19 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   }
   add_uplink_sample(send_time, extra_delay, has_voice, now);
   uplink_.record_delivery(sent_count, received_count, now);
-  if (adopt_longer_route(uplink_, now)) uplinks_.clear();
+  uplink.steps.add_sample(send_time, extra_delay, known.jitter);
+  // A first delay comes from the RTT of older proofs, and the route may have changed since.
+  if (is_first && extra_delay > known.threshold) uplink.steps.start_step(send_time, extra_delay, known.jitter);
+  if (!adopt_longer_route(extra_delay, uplink.steps.get_step_time(), now)) return;
+  uplink_ = LinkEstimator();
+  uplinks_.clear();
 }
 
-bool LinkMonitor::adopt_longer_route(LinkEstimator& estimator, TimePoint now) {
-  if (!home_rtt_ || now - kMinPlateauDuration < estimator.get_step_time()) return false;
-  const Duration delay = estimator.get_limit(now).queue_delay;
+bool LinkMonitor::adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now) {
+  if (!home_rtt_ || now - kMinPlateauDuration < step_time || delay > kMaxRouteStep || now - move_time_ < kCrowdDuration)
+    return false;
   route_rtt_ += delay;
   *home_rtt_ += delay;
-  estimator = LinkEstimator();
   return true;
 }
 
@@ -158,7 +166,8 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   downlink_.record_delivery(arrival.sent_count, 1, now);
   if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
     request_reports(now);
-  if (adopt_longer_route(downlink_, now)) {
+  if (adopt_longer_route(arrival.extra_delay, downlink_.get_step_time(), now)) {
+    downlink_ = LinkEstimator();
     for (RelayStream& each : streams_) each.restart_baseline();
   }
   if (!has_voice) return;

@@ -108,6 +108,7 @@ class LinkMonitor {
   struct Uplink {
     ServerId relay{};
     HopBaseline baseline;
+    StepDetector steps;  ///< Per relay, since a baseline that starts after a step does not show it.
     Duration min_rtt = Duration::max();
     TimePoint report_time;
   };
@@ -124,9 +125,9 @@ class LinkMonitor {
   /// within a standing queue would not show it.
   [[nodiscard]] Duration estimate_uplink_queue(const Uplink& uplink, Duration rtt,
                                                TimePoint now) const;
-  /// Takes the queue of `estimator` for a longer route if it came at once and has stayed constant.
-  /// Returns whether it did. The caller then restarts the baselines of that direction.
-  bool adopt_longer_route(LinkEstimator& estimator, TimePoint now);
+  /// Takes `delay`, which has been constant since `step_time`, for a longer route if no queue is
+  /// likely. Returns whether it did. The caller then restarts that direction's measurements.
+  bool adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now);
   void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
 
   const LocalLink& link_;

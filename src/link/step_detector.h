@@ -17,10 +17,16 @@ class StepDetector {
     const Duration previous_delay = std::exchange(last_delay_, extra_delay);
     const Duration tolerance = std::max(kMinTolerance, kJitterFactor * jitter);
     if (extra_delay - previous_delay > kMinStep && previous_delay <= tolerance) {
-      step_ = {send_time, extra_delay, std::max(tolerance, extra_delay / kStepToleranceDivisor)};
+      start_step(send_time, extra_delay, jitter);
     } else if (step_ && std::chrono::abs(extra_delay - step_->delay) > step_->tolerance) {
       step_.reset();
     }
+  }
+
+  /// Takes a sample for a step whatever its size, because the delay before it was not observed.
+  void start_step(TimePoint send_time, Duration extra_delay, Duration jitter) {
+    step_ = {send_time, extra_delay,
+             std::max({kMinTolerance, kJitterFactor * jitter, extra_delay / kStepToleranceDivisor})};
   }
 
   /// Returns when the step occurred, or `kNever` unless every sample since has had its delay.

@@ -231,7 +231,7 @@ TEST_F(LinkMonitorTest, LongerRouteIsNoQueueOnceProofsShowIt) {
 
 TEST_F(LinkMonitorTest, DelayThatRisesAtOnceAndStaysConstantBecomesBaseDelay) {
   receive_voice(2s);
-  receive_voice(2s, 30ms);
+  receive_voice(3s, 30ms);
 
   EXPECT_FALSE(get_snapshot().downlink.is_congested);
   EXPECT_EQ(get_snapshot().downlink.level, 1);
