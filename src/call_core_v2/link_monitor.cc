@@ -14,7 +14,7 @@ constexpr Duration kAssumedPacketInterval = 20ms;
 // A larger rise of the least RTT is a new route.
 constexpr Duration kRouteChangeRtt = 4ms;
 // Longer than a burst of other traffic.
-constexpr Duration kMinPlateauDuration = 1s;
+constexpr Duration kMinPlateauDuration = 500ms;
 // A longer constant delay is probably a full queue, and so is any soon after a move.
 constexpr Duration kMaxRouteStep = 100ms;
 constexpr Duration kCrowdDuration = 10s;

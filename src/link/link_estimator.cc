@@ -43,9 +43,6 @@ constexpr Duration kMaxIncreaseStep = 160ms;
 constexpr Duration kSettlingDuration = 5s;
 constexpr float kMaxSettlingLevel = 0.9F;
 
-// A larger delay after a pause is probably a full queue.
-constexpr Duration kMaxUnseenStep = 100ms;
-
 // A policer builds no queue, so its loss counts as this excess.
 constexpr Duration kPolicerExcess = 4ms;
 
@@ -67,8 +64,7 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const Duration silence = now - voice_time_;
   if (silence > kMaxSampleAge) level_ = get_start_level(now);
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
-  // On a link that has had no queue, a moderate delay after a pause is more likely a new route.
-  if (!queue_.is_fresh(now) && (is_contended(now) || sample.extra_delay > kMaxUnseenStep)) steps_.record_pause();
+  if (!queue_.is_fresh(now)) steps_.record_pause();
   steps_.add_sample(sample.send_time, sample.extra_delay, queue_.get_jitter());
   // Refusing talkspurts would not shorten a route.
   if (level_ > kMaxShortageEntryLevel || !is_congested(now) || silence > kMaxSampleAge ||
