@@ -73,10 +73,12 @@ bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
   return std::ranges::any_of(get_links(), [&](const LocalLink* link) {
     const LinkId id = link->get_id();
     const LinkReachability& reachability = implementation_->context.directory.get_reachability(id);
+    const v2::LinkReturn& link_return = implementation_->candidates.get_return(id);
     // A full queue may drop every request, and then leaves no sample of its delay.
-    return implementation_->candidates.get_return_time(id) > time && !link->is_silent() &&
+    return link_return.time > time && !link->is_silent() &&
            (implementation_->get_monitor(id).is_uplink_congested(now) ||
-            reachability.queueing_delay > kOverloadQueueDelay || !reachability.is_responsive);
+            reachability.queueing_delay > kOverloadQueueDelay ||
+            (!reachability.is_responsive && link_return.pool_time > time));
   });
 }
 

@@ -124,6 +124,27 @@ TEST(HoldTest, StopsMediaAndClosesAfterOutageOf40Seconds) {
   }
 }
 
+TEST(HoldTest, NeighborDoesNotExtendItBehindAFailedBackhaul) {
+  LocalNetwork network({{LinkKind::kWifi}});
+  network.keeps_direct_routes = true;
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  Phone& carol = network.add_phone("carol");
+  network.start_pool();
+  network.run_for(3s);
+  network.talk(alice, network.connect(alice, bob), 50);
+  bob.set_connectivity(false);
+  carol.set_connectivity(false);
+  alice.pool_return_time = carol.pool_return_time = kNever;
+  const TimePoint fault_time = network.now;
+  network.run_for(20s);
+  carol.set_connectivity(true);
+  const CallId call = network.connect(carol, alice);
+  while (network.now < fault_time + 40s) network.talk(carol, call, 5);
+  EXPECT_THAT(alice.deliveries, testing::Not(IsEmpty()));
+  EXPECT_EQ(alice.get_events<CallClosedEvent>().at(0).reason, CloseReason::kHoldExpired);
+}
+
 TEST(DeadlineTest, SatellitePathRaisesEventAndWorksWithLongerDeadline) {
   CallFixture fixture({Segment{.delay = 300ms}});
   fixture.network.talk(fixture.alice, fixture.call, 100);
