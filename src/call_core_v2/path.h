@@ -71,6 +71,17 @@ struct Path {
   Duration latest_rtt{};
   DirectBaseline baseline;
 
+  void mark_usable(TimePoint now) {
+    state = PathState::kUsable;
+    suspect_time = kNever;
+    answer_time = now;
+  }
+  void mark_suspect(TimePoint now) {
+    if (is_in_doubt()) return;
+    state = PathState::kSuspect;
+    suspect_time = now;
+  }
+
   [[nodiscard]] bool is_relayed() const { return kind == PathKind::kRelayed; }
   [[nodiscard]] ServerId get_relay() const { return std::get<ServerId>(far_end); }
   [[nodiscard]] const SocketAddress& get_address() const {

@@ -21,9 +21,6 @@ constexpr Duration kPeerOverdueAge = 80ms;
 constexpr Duration kStepTolerance = 8ms;
 // The interval of keepalives, and a few attempts.
 constexpr Duration kSilentDoubtDuration = 10s;
-// Covers two satellite hops in each direction.
-constexpr Duration kChallengeLifetime = 3s;
-constexpr std::size_t kMaxChallengeCount = 128;
 // A response carries a challenge of its own if the lease is this old, so that three packets renew
 // both directions.
 constexpr Duration kSharedRenewalAge = 3s;
@@ -130,18 +127,6 @@ void PathSet::handle_link_update(LinkId link) {
 
 void PathSet::handle_link_removal(LinkId link) { table_.remove_link(link); }
 
-void PathSet::mark_usable(Path& path, TimePoint now) {
-  path.state = PathState::kUsable;
-  path.suspect_time = kNever;
-  path.answer_time = now;
-}
-
-void PathSet::mark_suspect(Path& path, TimePoint now) {
-  if (path.is_in_doubt()) return;
-  path.state = PathState::kSuspect;
-  path.suspect_time = now;
-}
-
 void PathSet::mark_failed(Path& path, TimePoint now) {
   path.state = PathState::kFailed;
   path.suspect_time = std::min(path.suspect_time, now);
@@ -176,19 +161,14 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
   if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
     // In a pause, no later report would show that the relay has got its proof.
-    if (demand_.has_media()) mark_suspect(*path, now);
+    if (demand_.has_media()) path->mark_suspect(now);
     path->answer_time = now;
   } else {
-    mark_usable(*path, now);
+    path->mark_usable(now);
     path->challenge_count = 0;
     relay_answer_time_ = now;
   }
   owner_.request_advance();
-}
-
-std::optional<SentChallenge> PathSet::find_challenge(ChallengeToken token) const {
-  const auto challenge = std::ranges::find(challenges_, token, &PendingChallenge::token);
-  return challenge == challenges_.end() ? std::nullopt : std::optional(challenge->sent);
 }
 
 std::optional<PathId> PathSet::handle_payload(const IncomingPacket& packet,
@@ -230,11 +210,9 @@ void PathSet::trigger_challenges(LinkId remote_link, TimePoint now) {
 
 void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t timestamp,
                               TimePoint now) {
-  const auto pending = std::ranges::find(challenges_, response.token, &PendingChallenge::token);
-  if (pending == challenges_.end()) return;
-  const SentChallenge challenge = pending->sent;
-  challenges_.erase(pending);
-  if (now - challenge.send_time > kChallengeLifetime) return;
+  const std::optional<SentChallenge> taken = challenges_.take_challenge(response.token, now);
+  if (!taken) return;
+  const SentChallenge& challenge = *taken;
   answer_time_ = now;
   // A peer that answers has left its idle state, and proves its addresses to its relays. This
   // undoes `suspend_link`.
@@ -242,7 +220,7 @@ void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t t
   Path* path = table_.find_path(challenge.path);
   if (path == nullptr) return;
   path->challenge_count = 0;
-  if (path->is_relayed()) return mark_usable(*path, now);
+  if (path->is_relayed()) return path->mark_usable(now);
 
   const Duration rtt =
       context_.input_clock.get_arrival_time(now) - challenge.send_time - response.delay;
@@ -272,7 +250,7 @@ void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
     path.traffic->unanswered_request_time = request_time > send_time ? request_time : kNever;
   }
   if (send_time >= path.check_time) path.challenge_count = 0;
-  mark_usable(path, now);
+  path.mark_usable(now);
 }
 
 void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
@@ -315,7 +293,7 @@ void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<Path
       record_fate(*path, /*has_arrived=*/false, now);
     }
     if (payload.is_urgent && entry.send_time >= path->unanswered.get_first_time()) {
-      mark_suspect(*path, now);
+      path->mark_suspect(now);
     }
   }
 }
@@ -327,7 +305,7 @@ void PathSet::record_answer(PathId id, TimePoint send_time, TimePoint now) {
 }
 
 void PathSet::record_timeout(PathId id, TimePoint now) {
-  if (Path* path = table_.find_path(id)) mark_suspect(*path, now);
+  if (Path* path = table_.find_path(id)) path->mark_suspect(now);
   owner_.request_advance();
 }
 
@@ -373,22 +351,20 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
 }
 
+bool PathSet::is_peer_overdue(TimePoint now) const {
+  return std::ranges::any_of(challenges_.get_challenges(), [&](const SentChallenge& challenge) {
+    const Path* path = table_.find_path(challenge.path);
+    return challenge.send_time > answer_time_ && path != nullptr && path->is_relayed() &&
+           now - challenge.send_time > metrics_.get_challenge_timeout(*path);
+  });
+}
+
 ChallengeToken PathSet::create_challenge(PathId id, TimePoint now) {
-  std::erase_if(challenges_, [now](const PendingChallenge& challenge) {
-    return now - challenge.sent.send_time > kChallengeLifetime;
-  });
-  if (challenges_.size() == kMaxChallengeCount) challenges_.erase(challenges_.begin());
-  // Most direct pairs never answer, so only a relayed challenge counts.
-  const bool is_peer_overdue = std::ranges::any_of(challenges_, [&](const PendingChallenge& each) {
-    const Path* path = table_.find_path(each.sent.path);
-    return each.sent.send_time > answer_time_ && path != nullptr && path->is_relayed() &&
-           now - each.sent.send_time > metrics_.get_challenge_timeout(*path);
-  });
   // A silent connection asks only at first, since its peer may be gone for long.
-  if (is_peer_overdue && (demand_.has_media() || now - answer_time_ < kSilentDoubtDuration))
+  if (is_peer_overdue(now) && (demand_.has_media() || now - answer_time_ < kSilentDoubtDuration))
     links_.verify_mappings(now);
   const auto token = generate_random<ChallengeToken>(context_.random);
-  challenges_.push_back({token, {id, now}});
+  challenges_.add_challenge({id, now, token});
   checks_.record_check(id, /*is_probe=*/false, now);
   if (Path* path = table_.find_path(id)) {
     if (path->challenge_count < UINT8_MAX) ++path->challenge_count;
@@ -467,7 +443,7 @@ std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t numbe
   if (path.state < PathState::kUsable &&
       links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now) ==
           PathState::kUsable) {
-    mark_usable(path, now);
+    path.mark_usable(now);
   }
   return has_handover;
 }
@@ -502,7 +478,7 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
     return time <= input_time;
   };
   if (has_passed(get_overdue_time(path, now))) {
-    mark_suspect(path, now);
+    path.mark_suspect(now);
     if (path.is_relayed())
       links_.get_monitor(path.link).record_timeout(path.traffic->flow->get_unanswered_time());
   }
@@ -545,7 +521,7 @@ void PathSet::advance(TimePoint now) {
   // A peer that no longer receives can still renew a relay's proof with its last cookie, so only
   // media that some answer has followed expires.
   ledger_.remove_expired_records(std::min(now, answer_time_ + kLeaseDuration));
-  if (challenges_.empty()) challenges_.shrink_to_fit();
+  challenges_.remove_expired_challenges(now);
   checks_.plan_checks(now);
   timeout_ = std::min(timeout_, checks_.get_next_timeout());
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "call_core/channel.h"
+#include "call_core_v2/challenge_table.h"
 #include "call_core_v2/link_table.h"
 #include "call_core_v2/packet_log.h"
 #include "call_core_v2/path_checks.h"
@@ -19,12 +20,6 @@ struct FlowHeader {
   HopId hop{};
   std::optional<FlowId> flow;
   std::optional<Handover> handover;
-};
-
-/// A challenge that awaits its response.
-struct SentChallenge {
-  PathId path{};
-  TimePoint send_time;
 };
 
 /// The paths of one connection, their states and leases, and the checks that they need.
@@ -57,7 +52,7 @@ class PathSet final : public FlowObserver {
   /// Names the path that carries the frames, whose lease is then renewed and whose link measured.
   void set_primary(std::optional<PathId> path);
   /// Lowers the level of a direct `path`, because frames have failed over to it.
-  void restart_level(PathId path, TimePoint now);
+  void restart_level(PathId id, TimePoint now);
   /// Says whether the next frames have a longer deadline than the default.
   void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
   /// Applies a change of the local links, the candidate set or the pool map.
@@ -70,35 +65,38 @@ class PathSet final : public FlowObserver {
 
   void handle_flow_report(const FlowReport& report, TimePoint now) override;
   /// Returns the challenge that a response answers. `handle_payload` consumes it.
-  [[nodiscard]] std::optional<SentChallenge> find_challenge(ChallengeToken token) const;
+  [[nodiscard]] std::optional<SentChallenge> find_challenge(ChallengeToken token) const {
+    return challenges_.find_challenge(token);
+  }
   /// Applies the responses, the feedback and the challenge of a full packet; the caller sends the
   /// response. Returns the path back to its source: the direct one, or one through a relay of the
   /// peer, from the arrival link if possible.
   std::optional<PathId> handle_payload(const IncomingPacket& packet, const RealtimePayload& payload,
                                        TimePoint now);
-  /// The peer has acknowledged a file packet that was sent on `path` at `send_time`.
-  void record_answer(PathId path, TimePoint send_time, TimePoint now);
-  /// The peer has stopped acknowledging the file packets of `path`.
-  void record_timeout(PathId path, TimePoint now);
+  /// The peer has acknowledged a file packet that was sent on the path `id` at `send_time`.
+  void record_answer(PathId id, TimePoint send_time, TimePoint now);
+  /// The peer has stopped acknowledging the file packets of the path `id`.
+  void record_timeout(PathId id, TimePoint now);
 
   // For PacketBuilder.
 
   /// The speaker's only check of P1.
-  [[nodiscard]] bool may_send_media(PathId path, TimePoint now) const;
-  /// Returns whether the next media on `path` must request a flow report or, if direct, feedback.
-  [[nodiscard]] bool needs_report(PathId path, bool is_primary, TimePoint now) const;
+  [[nodiscard]] bool may_send_media(PathId id, TimePoint now) const;
+  /// Returns whether the next media on the path `id` must request a flow report or, if direct,
+  /// feedback.
+  [[nodiscard]] bool needs_report(PathId id, bool is_primary, TimePoint now) const;
   /// Opens the flow of a relayed path if needed. Returns nothing if that fails.
-  [[nodiscard]] std::optional<FlowHeader> prepare_flow(PathId path, FlowOptions options,
+  [[nodiscard]] std::optional<FlowHeader> prepare_flow(PathId id, FlowOptions options,
                                                        TimePoint now);
-  /// The caller must send the token on `path` and nowhere else.
-  [[nodiscard]] ChallengeToken create_challenge(PathId path, TimePoint now);
+  /// The caller must send the token on the path `id` and nowhere else.
+  [[nodiscard]] ChallengeToken create_challenge(PathId id, TimePoint now);
   /// Call for every flow packet, probes included, and for every packet on a direct path.
   /// A flow packet's hop time must be that of `now`.
-  void record_packet(PathId path, std::optional<std::uint64_t> realtime_number, bool has_media,
+  void record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
                      bool requests_report, TimePoint now);
   /// In place of `prepare_flow` and `record_packet`, for a packet in a fan-out request. Returns
   /// whether it needs a recent proof, which is the fan-out's handover; or nothing if that fails.
-  [[nodiscard]] std::optional<bool> record_shared_packet(PathId path, std::uint64_t number,
+  [[nodiscard]] std::optional<bool> record_shared_packet(PathId id, std::uint64_t number,
                                                          TimePoint now);
   /// Returns the send time of a logged realtime packet, for `PeerClock::record_outbound`.
   [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
@@ -114,7 +112,7 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Returns all paths by ascending cost. Valid until the next call of any PathSet on this thread.
   [[nodiscard]] std::span<const PathSnapshot> get_snapshots(TimePoint now);
-  [[nodiscard]] std::optional<PathSnapshot> find_snapshot(PathId path, TimePoint now) const;
+  [[nodiscard]] std::optional<PathSnapshot> find_snapshot(PathId id, TimePoint now) const;
   /// Returns the path for a packet without media: the primary or the cheapest that may work.
   [[nodiscard]] std::optional<PathId> find_control_path(TimePoint now) const;
   /// Returns the path that leads back to the source of `packet`, if that is direct and known.
@@ -129,11 +127,6 @@ class PathSet final : public FlowObserver {
   }
 
  private:
-  struct PendingChallenge {
-    ChallengeToken token{};
-    SentChallenge sent;
-  };
-
   void handle_response(const ChallengeResponse& response, std::uint32_t timestamp, TimePoint now);
   void handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
                        TimePoint now);
@@ -144,8 +137,8 @@ class PathSet final : public FlowObserver {
                              bool is_round_trip, TimePoint now);
   void trigger_challenges(LinkId remote_link, TimePoint now);
   void record_media(Path& path, bool is_voice, TimePoint now);
-  void mark_usable(Path& path, TimePoint now);
-  void mark_suspect(Path& path, TimePoint now);
+  /// Returns whether a challenge through a relay is overdue. Most direct pairs never answer.
+  [[nodiscard]] bool is_peer_overdue(TimePoint now) const;
   void mark_failed(Path& path, TimePoint now);
   /// Applies the timeouts of `path` up to `input_time`, and returns the next.
   [[nodiscard]] TimePoint advance_path(Path& path, TimePoint input_time, TimePoint now);
@@ -163,7 +156,7 @@ class PathSet final : public FlowObserver {
   PathMetrics metrics_;
   PathChecks checks_;
   PacketLog packets_;
-  std::vector<PendingChallenge> challenges_;
+  ChallengeTable challenges_;
   TimePoint answer_time_ = kDistantPast;
   TimePoint relay_answer_time_ = kDistantPast;
   bool has_long_deadline_ = false;
