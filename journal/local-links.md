@@ -53,6 +53,10 @@ A handover that added 22 ms each way looked like a queue until the proofs showed
 A delay that rises within one sample and stays constant becomes base delay. The first version looked for that step in the link's samples, which failed:
 a relay that is first used after the step has it in its baseline, and its samples interrupt the plateau. Steps of the uplink are therefore detected per relay.
 
+A route that changes in silence shows no step, but the first flow report takes its RTT above that of the proofs for a queue. That first delay
+therefore counts as a step too. No route is adopted above 100 ms or within 10 s of a move, where a constant delay is probably a full queue.
+In `peak_half_capacity` (scale 0.0125, three seeds) the variants had 0.862 to 0.868 on time, which is within the noise.
+
 ## Restart of the pool
 
 A restarted relay answers that it lacks both the routes and the certificate. The device sent the certificate alone (175 bytes) and at once again with the routes (274).
@@ -64,6 +68,7 @@ The simulator does not model the relay's journal of bindings, so a silent listen
 
 Clients that overloaded a gateway's uplink started a shortage there before the forwarding limiter had reacted, and the gateway's own talkspurt was refused for up to 5.6 s.
 A link that has forwarded media within 2 s now has no shortage, since the limiter cuts the clients first. The gap is below 1 s again.
+Under a steady overload it still loses 30 to 80 frames in 30 s, when the limiter probes upward. Lowering the limit every 100 ms of queue did not help.
 
 Transfer control through a relay goes to the listener's preferred link, not to a named one: no report answers it, so its sender cannot tell that a link is dead.
 

@@ -122,14 +122,16 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   uplink_.record_delivery(sent_count, received_count, now);
   uplink.steps.add_sample(send_time, extra_delay, known.jitter);
   // A first delay comes from the RTT of older proofs, and the route may have changed since.
-  if (is_first && extra_delay > known.threshold) uplink.steps.start_step(send_time, extra_delay, known.jitter);
+  if (is_first && extra_delay > known.threshold)
+    uplink.steps.start_step(send_time, extra_delay, known.jitter);
   if (!adopt_longer_route(extra_delay, uplink.steps.get_step_time(), now)) return;
   uplink_ = LinkEstimator();
   uplinks_.clear();
 }
 
 bool LinkMonitor::adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now) {
-  if (!home_rtt_ || now - kMinPlateauDuration < step_time || delay > kMaxRouteStep || now - move_time_ < kCrowdDuration)
+  if (!home_rtt_ || now - kMinPlateauDuration < step_time || delay > kMaxRouteStep ||
+      now - move_time_ < kCrowdDuration)
     return false;
   route_rtt_ += delay;
   *home_rtt_ += delay;

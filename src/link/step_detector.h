@@ -25,8 +25,9 @@ class StepDetector {
 
   /// Takes a sample for a step whatever its size, because the delay before it was not observed.
   void start_step(TimePoint send_time, Duration extra_delay, Duration jitter) {
-    step_ = {send_time, extra_delay,
-             std::max({kMinTolerance, kJitterFactor * jitter, extra_delay / kStepToleranceDivisor})};
+    step_ = {
+        send_time, extra_delay,
+        std::max({kMinTolerance, kJitterFactor * jitter, extra_delay / kStepToleranceDivisor})};
   }
 
   /// Returns when the step occurred, or `kNever` unless every sample since has had its delay.
