@@ -14,8 +14,13 @@ constexpr std::size_t kTypicalMinFrameSize = 20;
 constexpr std::size_t kTypicalMaxFrameSize = 80;
 // A listener of relayed frames reports once a second.
 constexpr Duration kMaxFeedbackAge = 2500ms;
+constexpr Duration kSlackMemory = 10s;
 // Frames do not move between direct paths for their delay alone more often than this.
 constexpr Duration kMinMoveInterval = 60s;
+// A link restarts its level only once another has failed for 300 ms. Until then, frames that have
+// moved to it keep to this level.
+constexpr Duration kFailoverDuration = 400ms;
+constexpr float kMaxFailoverLevel = 0.1F;
 // Hop headers announce the next packet in these units. The cadence is measured to about a tenth.
 constexpr Duration kIntervalUnit = 20ms;
 constexpr Duration kCadenceTolerance = kIntervalUnit / 10;
@@ -55,7 +60,9 @@ FrameSender::Stream& FrameSender::get_stream(CallId call) {
 }
 
 std::optional<PathSnapshot> FrameSender::find_primary(TimePoint now) const {
-  return plan_.primary ? paths_.find_snapshot(*plan_.primary, now) : std::nullopt;
+  std::optional<PathSnapshot> primary = plan_.primary ? paths_.find_snapshot(*plan_.primary, now) : std::nullopt;
+  if (primary && now < failover_end_time_) primary->level = std::min(primary->level, kMaxFailoverLevel);
+  return primary;
 }
 
 bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePoint now) {
@@ -100,6 +107,8 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
+  needs.has_failed_over = now < failover_end_time_;
+  needs.shares_link = links_.is_in_crew();
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
@@ -121,6 +130,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
           .reported_slack = get_connection_needs(now).reported_slack,
           .is_emergency = options.priority == CallPriority::kEmergency,
+ .shares_link = links_.is_in_crew(),
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && links_.get_group_sender().has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
@@ -129,13 +139,18 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
 void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   const Feedback& feedback = *payload.feedback;
   reported_margin_ = feedback.deadline_margin;
+  // Without packing the slack looks ample, so a device alone remembers the least for a while.
+  const bool keeps_least = !links_.is_in_crew() && now - slack_time_ < kSlackMemory && feedback.packing_slack > reported_slack_;
   if (feedback.packing_slack) {
     // One report may be of one delayed packet.
     if (feedback.packing_slack == Duration{} && reported_slack_ == Duration{}) {
       const std::optional<PathSnapshot> primary = find_primary(now);
       if (primary && !primary->is_congested) late_time_ = now;
     }
-    reported_slack_ = feedback.packing_slack;
+    if (!keeps_least) {
+ reported_slack_ = feedback.packing_slack;
+ slack_time_ = now;
+}
     feedback_time_ = now;
   }
   if (!feedback.reception) return;
@@ -161,6 +176,9 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   paths_.set_primary(plan_.primary);
   if (!previous || !plan_.primary || sessions_.frames.get_frames().empty()) return;
   const std::optional<PathSnapshot> path = paths_.find_snapshot(*previous, now);
+  const std::optional<PathSnapshot> next = paths_.find_snapshot(*plan_.primary, now);
+  if (plan_.needs_retransmission && path && next && next->link != path->link && next->kind != PathKind::kLocal)
+    failover_end_time_ = now + kFailoverDuration;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
   if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);
@@ -174,9 +192,13 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   if (plan_.primary != previous) handle_new_primary(previous, now);
   if (!plan_.needs_retransmission || sessions_.frames.get_frames().empty()) return;
 
+  // All devices of a failed network do this at once, so each link takes one burst at most.
+  absl::InlinedVector<LinkId, 3> used_links;
   const auto retransmit = [&](PathId id) {
-    if (const std::optional<PathSnapshot> path = paths_.find_snapshot(id, now))
-      builder_.retransmit_frames(id, predict_min_delay(*path) + expected_margin_, now);
+    const std::optional<PathSnapshot> path = paths_.find_snapshot(id, now);
+    if (!path || path->state >= PathState::kSuspect || std::ranges::count(used_links, path->link) > 0) return;
+    used_links.push_back(path->link);
+    builder_.retransmit_frames(id, predict_min_delay(*path) + expected_margin_, now);
   };
   retransmit(*plan_.primary);
   std::ranges::for_each(plan_.copies, retransmit);

@@ -70,9 +70,11 @@ class FrameSender {
   PathPlan plan_;
   TimePoint send_time_ = kNever;        ///< Of the next incomplete packet.
   TimePoint move_time_ = kDistantPast;  ///< When frames last left a direct path.
+  TimePoint failover_end_time_ = kDistantPast;
   Duration expected_margin_{};
   Duration reported_margin_{};
   std::optional<Duration> reported_slack_;
+  TimePoint slack_time_ = kDistantPast;  ///< Of `reported_slack_`.
   TimePoint feedback_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;  ///< See `StreamNeeds::has_late_frames`.
 };

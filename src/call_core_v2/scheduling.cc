@@ -294,9 +294,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
              (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
-  // The relay may have failed, alone or with the link. But a queue explains a late answer too.
-  if (is_recovering && primary.state != PathState::kFailed && !is_undeliverable(primary) &&
-      primary.queue_delay < kLongQueueDelay && !is_scarce(primary)) {
+  // The relay may have failed, alone or with the link.
+  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !is_scarce(primary)) {
     add_copy(selection.find_other_relay(primary, primary.link));
     if (standby != nullptr && standby->uplink.queue_delay < kLongQueueDelay)
       add_copy(selection.find_other_relay(primary, standby->id));
@@ -332,8 +331,10 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
     return 2;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
-  // Packing shortens a queue, so it continues although the queue uses up its slack.
-  if (needs.reported_slack && !primary.is_congested) slack = std::min(slack, *needs.reported_slack);
+  // Packing shortens a queue, so it continues although the queue uses up its slack. But on a thin
+  // link of one device, a short queue is only the transmission of the packet itself.
+  const bool has_queue = primary.is_congested && (needs.shares_link || primary.queue_delay > 2 * kLongQueueDelay);
+  if (needs.reported_slack && !has_queue) slack = std::min(slack, *needs.reported_slack);
   return static_cast<std::uint8_t>(
       std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
 }
@@ -344,7 +345,7 @@ std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamN
       sends_steady_copy(needs, tuning, primary.loss_ratio > kMaxLocalLossRatio)) {
     return kLocalRepeatCount;
   }
-  return needs.is_emergency || tuning.redundancy_mode == RedundancyMode::kRepeatPrevious ? 1 : 0;
+  return (needs.is_emergency && !primary.is_congested) || tuning.redundancy_mode == RedundancyMode::kRepeatPrevious ? 1 : 0;
 }
 
 }  // namespace
@@ -363,6 +364,14 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   PathPlan plan{.primary = primary->id,
                 .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
+  // Devices that fail over together would double the load of a link whose room nobody knows.
+  if (needs.has_failed_over || (current != nullptr && primary->link != current->link) ||
+      primary->queue_delay >= kLongQueueDelay || is_scarce(*primary)) {
+    const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
+      return std::ranges::find(paths, id, &PathSnapshot::id)->link;
+    });
+    plan.copies.erase(removed.begin(), removed.end());
+  }
   plan.needs_retransmission = primary != current && (current == nullptr || suspect_time != kNever);
   if (plan.suspect_time != kNever && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
@@ -380,8 +389,9 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
   const float min_budget = min_size + header_size / kMaxFramesPerPacket;
   const float budget = min_budget + primary.level * (max_size + header_size - min_budget);
 
+  // A third frame that is larger than the headers saves little, and is slow on a thin link.
   std::uint8_t count = kMaxFramesPerPacket;
-  if (budget >= min_size + header_size / 2) count = primary.level >= 1 ? 1 : 2;
+  if (budget >= min_size + header_size / 2 || min_size > header_size) count = primary.level >= 1 ? 1 : 2;
   // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
   if (needs.has_many_listeners && primary.kind == PathKind::kRelayed) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
@@ -423,7 +433,8 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The wait for a frame that never came is no reason to drop the others on an estimate.
   const Duration time_left =
       newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
-  const Duration delay = needs.is_emergency ? primary.base_delay : predict_min_delay(primary);
+  // An emergency call risks more of its frames on an estimate.
+ const Duration delay = predict_min_delay(primary) - (needs.is_emergency ? std::min(primary.queue_delay, kLongQueueDelay) : Duration{});
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;

@@ -125,7 +125,7 @@ TEST_F(SelectPathsTest, ProbesAndRetransmitsOncePerSuspicion) {
 
 TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
   suspect_primary();
-  get_path(kWifiFirstRelay).queue_delay = 20ms;
+  get_path(kWifiFirstRelay).queue_delay = links_[1].uplink.queue_delay = 20ms;
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
 }
 
@@ -144,7 +144,7 @@ TEST_F(SelectPathsTest, RecoversFromTheFailureOfALinkAndARelayTogether) {
             {.id = kWifi, .state = LinkState::kSuspect, .role = LinkRole::kStandby}};
   get_path(kWifiSecondRelay).state = PathState::kSuspect;
   EXPECT_EQ(update_plan().primary, kLteFirstRelay);
-  EXPECT_THAT(plan_.copies, testing::Contains(kLteSecondRelay));
+  EXPECT_EQ(plan_.suspect_time, kNow);
   record_answer(kLteSecondRelay, kNow + 60ms);
   EXPECT_EQ(update_plan().primary, kLteSecondRelay);
   EXPECT_EQ(plan_.suspect_time, kNever);
