@@ -73,7 +73,7 @@ PathSet::PathSet(const CoreContext& context, LinkTable& links, DeviceId peer, Ch
       table_(context, links, peer),
       metrics_(context, links, table_),
       checks_(table_, metrics_, demand_,
-              now + generate_jitter(context.random, PathChecks::kExplorationInterval)) {
+              now + generate_jitter(context.random, kExplorationInterval)) {
   table_.update_paths();
 }
 
@@ -90,7 +90,8 @@ void PathSet::add_hint(const SocketAddress& address, std::optional<LinkId> link)
     Path& path = table_.learn_address(*local, address, std::nullopt);
     // A beacon has just shown that the pair works in one direction.
     if (link && path.kind == PathKind::kLocal) path.priority = PairPriority::kHigh;
-    if (link && path.state == PathState::kFailed) path.challenge_count = kMaxUnansweredCount;
+    path.is_triggered |=
+        link && path.state == PathState::kFailed && demand_.activity != Activity::kIdle;
   }
 }
 
