@@ -14,7 +14,6 @@ constexpr std::size_t kTypicalMinFrameSize = 20;
 constexpr std::size_t kTypicalMaxFrameSize = 80;
 // A listener of relayed frames reports once a second.
 constexpr Duration kMaxFeedbackAge = 2500ms;
-constexpr Duration kSlackMemory = 10s;
 // Frames do not move between direct paths for their delay alone more often than this.
 constexpr Duration kMinMoveInterval = 60s;
 // A link restarts its level only once another has failed for 300 ms. Until then, frames that have
@@ -108,7 +107,6 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
   needs.has_failed_over = now < failover_end_time_;
-  needs.shares_link = links_.is_in_crew();
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
@@ -130,7 +128,6 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
           .reported_slack = get_connection_needs(now).reported_slack,
           .is_emergency = options.priority == CallPriority::kEmergency,
- .shares_link = links_.is_in_crew(),
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && links_.get_group_sender().has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
@@ -139,18 +136,13 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
 void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   const Feedback& feedback = *payload.feedback;
   reported_margin_ = feedback.deadline_margin;
-  // Without packing the slack looks ample, so a device alone remembers the least for a while.
-  const bool keeps_least = !links_.is_in_crew() && now - slack_time_ < kSlackMemory && feedback.packing_slack > reported_slack_;
   if (feedback.packing_slack) {
     // One report may be of one delayed packet.
     if (feedback.packing_slack == Duration{} && reported_slack_ == Duration{}) {
       const std::optional<PathSnapshot> primary = find_primary(now);
       if (primary && !primary->is_congested) late_time_ = now;
     }
-    if (!keeps_least) {
- reported_slack_ = feedback.packing_slack;
- slack_time_ = now;
-}
+    reported_slack_ = feedback.packing_slack;
     feedback_time_ = now;
   }
   if (!feedback.reception) return;

@@ -74,7 +74,6 @@ class FrameSender {
   Duration expected_margin_{};
   Duration reported_margin_{};
   std::optional<Duration> reported_slack_;
-  TimePoint slack_time_ = kDistantPast;  ///< Of `reported_slack_`.
   TimePoint feedback_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;  ///< See `StreamNeeds::has_late_frames`.
 };

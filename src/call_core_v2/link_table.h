@@ -47,12 +47,6 @@ class LinkTable {
   [[nodiscard]] DownlinkStatus get_downlink_status() const;
   /// Returns whether any connection of the device had a call at the last `advance`.
   [[nodiscard]] bool has_calls() const { return has_calls_; }
-  /// Returns whether the device has calls and several peers, as the phones of a crew do, which
-  /// share their links.
-  [[nodiscard]] bool is_in_crew() const {
-    constexpr std::size_t kMinCrewPeerCount = 3;
-    return has_calls_ && connection_count_ >= kMinCrewPeerCount;
-  }
   /// Precondition of these three: the link exists.
   [[nodiscard]] LinkMonitor& get_monitor(LinkId link) { return find_link(link)->monitor; }
   [[nodiscard]] LinkEgress& get_egress(LinkId link) { return find_link(link)->egress; }

@@ -51,8 +51,8 @@ auto rank_control_path(const PathSnapshot& path) {
                     path.state == PathState::kSuspect, path.cost);
 }
 
-/// Reports load the downlink of `link`. Where that has little room, frequent ones pay only if they
-/// can move the frames to a standby.
+/// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
+/// if it is congested and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   if (own == links.end() || !(own->downlink.is_congested || own->downlink.is_settling))
@@ -60,7 +60,7 @@ Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkI
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+  return has_standby || !own->downlink.is_congested ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
 }
 
 }  // namespace

@@ -331,10 +331,8 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
     return 2;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
-  // Packing shortens a queue, so it continues although the queue uses up its slack. But on a thin
-  // link of one device, a short queue is only the transmission of the packet itself.
-  const bool has_queue = primary.is_congested && (needs.shares_link || primary.queue_delay > 2 * kLongQueueDelay);
-  if (needs.reported_slack && !has_queue) slack = std::min(slack, *needs.reported_slack);
+  // Packing shortens a queue, so it continues although the queue uses up its slack.
+  if (needs.reported_slack && !primary.is_congested) slack = std::min(slack, *needs.reported_slack);
   return static_cast<std::uint8_t>(
       std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
 }

@@ -27,7 +27,6 @@ struct StreamNeeds {
   /// The least time that recent frames had left at the listener, apart from their wait for packing.
   std::optional<Duration> reported_slack;
   bool is_emergency = false;
-  bool shares_link = false;  ///< See `LinkTable::is_in_crew`.
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
