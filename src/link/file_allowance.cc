@@ -17,7 +17,7 @@ constexpr double kQueueFactor = 0.25;
 // A decrease shows in the delay after about this long.
 constexpr Duration kMinDecreaseInterval = 100ms;
 // Files are unlimited again after this long without a decrease.
-constexpr Duration kLimitDuration = 20s;
+constexpr Duration kLimitDuration = 60s;
 constexpr double kSentRateTimeConstantS = 0.25;
 
 }  // namespace
@@ -34,9 +34,8 @@ bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
   if (now - decrease_time_ < kMinDecreaseInterval) return false;
   const std::optional<double> previous = get_bytes_per_s(now);
   const double rate = previous.value_or(std::max(get_sent_bytes_per_s(now), kModestBytesPerS));
-  if (!has_queue && previous && rate <= kModestBytesPerS) return false;
   bytes_per_s_ = has_queue ? std::max(kMinBytesPerS, rate * kQueueFactor)
-                           : std::max(kModestBytesPerS, rate * kSpikeFactor);
+                           : std::max(std::min(rate, kModestBytesPerS), rate * kSpikeFactor);
   decrease_time_ = now;
   return previous != bytes_per_s_ && get_sent_bytes_per_s(now) > bytes_per_s_;
 }

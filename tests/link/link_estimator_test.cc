@@ -233,7 +233,7 @@ TEST_F(LinkEstimatorTest, LimitsFilesOnRepeatedlyDelayedPackets) {
   EXPECT_NEAR(limit, 0.5 * 100'000, 10'000);
   send_file_bytes(1s, 1400);
   EXPECT_GT(get_limit().file_bytes_per_s, limit);
-  send_file_bytes(20s, 1400);
+  send_file_bytes(60s, 1400);
   EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
 }
 
