@@ -59,8 +59,10 @@ FrameSender::Stream& FrameSender::get_stream(CallId call) {
 }
 
 std::optional<PathSnapshot> FrameSender::find_primary(TimePoint now) const {
-  std::optional<PathSnapshot> primary = plan_.primary ? paths_.find_snapshot(*plan_.primary, now) : std::nullopt;
-  if (primary && now < failover_end_time_) primary->level = std::min(primary->level, kMaxFailoverLevel);
+  std::optional<PathSnapshot> primary =
+      plan_.primary ? paths_.find_snapshot(*plan_.primary, now) : std::nullopt;
+  if (primary && now < failover_end_time_)
+    primary->level = std::min(primary->level, kMaxFailoverLevel);
   return primary;
 }
 
@@ -169,7 +171,8 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   if (!previous || !plan_.primary || sessions_.frames.get_frames().empty()) return;
   const std::optional<PathSnapshot> path = paths_.find_snapshot(*previous, now);
   const std::optional<PathSnapshot> next = paths_.find_snapshot(*plan_.primary, now);
-  if (plan_.needs_retransmission && path && next && next->link != path->link && next->kind != PathKind::kLocal)
+  if (plan_.needs_retransmission && path && next && next->link != path->link &&
+      next->kind != PathKind::kLocal)
     failover_end_time_ = now + kFailoverDuration;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
@@ -188,7 +191,9 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   absl::InlinedVector<LinkId, 3> used_links;
   const auto retransmit = [&](PathId id) {
     const std::optional<PathSnapshot> path = paths_.find_snapshot(id, now);
-    if (!path || path->state >= PathState::kSuspect || std::ranges::count(used_links, path->link) > 0) return;
+    if (!path || path->state >= PathState::kSuspect ||
+        std::ranges::count(used_links, path->link) > 0)
+      return;
     used_links.push_back(path->link);
     builder_.retransmit_frames(id, predict_min_delay(*path) + expected_margin_, now);
   };

@@ -57,7 +57,8 @@ Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkI
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby || !own->downlink.is_congested ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+  return has_standby || !own->downlink.is_congested ? 2 * kPrimaryRequestInterval
+                                                    : kMaxRequestInterval;
 }
 
 }  // namespace

@@ -343,7 +343,10 @@ std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamN
       sends_steady_copy(needs, tuning, primary.loss_ratio > kMaxLocalLossRatio)) {
     return kLocalRepeatCount;
   }
-  return (needs.is_emergency && !primary.is_congested) || tuning.redundancy_mode == RedundancyMode::kRepeatPrevious ? 1 : 0;
+  return (needs.is_emergency && !primary.is_congested) ||
+                 tuning.redundancy_mode == RedundancyMode::kRepeatPrevious
+             ? 1
+             : 0;
 }
 
 }  // namespace
@@ -389,7 +392,8 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 
   // A third frame that is larger than the headers saves little, and is slow on a thin link.
   std::uint8_t count = kMaxFramesPerPacket;
-  if (budget >= min_size + header_size / 2 || min_size > header_size) count = primary.level >= 1 ? 1 : 2;
+  if (budget >= min_size + header_size / 2 || min_size > header_size)
+    count = primary.level >= 1 ? 1 : 2;
   // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
   if (needs.has_many_listeners && primary.kind == PathKind::kRelayed) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
@@ -432,7 +436,9 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   const Duration time_left =
       newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
   // An emergency call risks more of its frames on an estimate.
- const Duration delay = predict_min_delay(primary) - (needs.is_emergency ? std::min(primary.queue_delay, kLongQueueDelay) : Duration{});
+  const Duration delay =
+      predict_min_delay(primary) -
+      (needs.is_emergency ? std::min(primary.queue_delay, kLongQueueDelay) : Duration{});
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
