@@ -16,12 +16,14 @@ assumed that a phone decides all that, and that a relay sends a packet once. The
 The check over all paths applies only to phones that list flows. The first core fails it on 2 of 1,103 fuzz seeds (251 and 3000049), where a
 second relay gets 300 ms of its own.
 
-**Planted defects.** Four phones, two of which exchange their addresses; violations on seeds 1 to 4:
+**Planted defects.** Four phones, two of which exchange their addresses while one of them is offline; violations on seeds 1 and 2:
 
 | Defect | `media_without_lease` | `stray_media` |
 |---|---|---|
-| None | 0 | 0 |
-| The relay forwards without a proof | 1 each | 20 to 41 |
-| The relay ignores unanswered media | 0 | 22 to 42 |
-| The relay ignores handovers | 0 | 16 to 19 |
-| The speaker skips leases | 5 to 6 | 0 to 35 |
+| None | 0, 0 | 0, 0 |
+| The relay forwards without a proof | 1, 1 | 142, 143 |
+| The relay ignores unanswered media | 0, 0 | 45, 45 |
+| The relay ignores handovers | 0, 0 | 26, 30 |
+| The speaker skips leases, behind NATs that allow direct paths | 10, 7 | 0, 0 |
+
+At first the listener stayed online. The tests then stopped firing when it learned to report its new address before a defect could matter.

@@ -63,32 +63,30 @@ TEST(CheckerTest, P1FiresIfTheProductSkipsLeases) {
   EXPECT_GT(run.summary.violations.get_count(Check::kMediaWithoutLease), 0U);
 }
 
-TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
-  for (const bool is_planted : {false, true}) {
-    const TestRun run(
-        {std::string("pool.forwards_without_proof=") + (is_planted ? "true" : "false"),
-         "populations.phone.links=['lte']", "links.lte.nat={port_restricted=0, symmetric=1}",
-         make_fault("a", "nat_rebind", "indexes=[1], start_s=10")});
-    EXPECT_EQ(run.summary.violations.get_count(Check::kMediaWithoutLease) > 0, is_planted);
-  }
-}
-
-/// Returns the violations of `check` when the listeners of two calls exchange their addresses.
+/// Returns the violations of `check` when the listeners of two relayed calls exchange their
+/// addresses, and one of them cannot tell its relays for 3 s.
 std::uint64_t count_takeover_violations(Check check, const Overrides& defects = {}) {
   Overrides overrides = {
       "populations.phone={count=4, crew_size=4, links=['lte']}", "links.lte.ipv6_share=0",
-      make_fault("a", "nat_rebind", "indexes=[1, 2], start_s=10, reassigns_addresses=true")};
+      "links.lte.nat={port_restricted=0, symmetric=1}",
+      make_fault("a", "nat_rebind", "indexes=[1, 2], start_s=10, reassigns_addresses=true"),
+      make_fault("b", "link_failure", "indexes=[1], start_s=10, duration_s=3")};
   overrides.insert(overrides.end(), defects.begin(), defects.end());
   return TestRun(overrides).summary.violations.get_count(check);
 }
 
-TEST(CheckerTest, P1FiresIfASpeakerOrARelayIgnoresUnansweredMedia) {
+TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
+  EXPECT_EQ(count_takeover_violations(Check::kMediaWithoutLease), 0U);
+  EXPECT_GT(
+      count_takeover_violations(Check::kMediaWithoutLease, {"pool.forwards_without_proof=true"}),
+      0U);
+}
+
+TEST(CheckerTest, P1FiresIfARelayIgnoresUnansweredMediaOrHandovers) {
   EXPECT_EQ(count_takeover_violations(Check::kStrayMedia), 0U);
   if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
-  for (const char* defect : {"tuning.skips_leases=true", "pool.ignores_unanswered_media=true",
-                             "pool.ignores_handovers=true"}) {
+  for (const char* defect : {"pool.ignores_unanswered_media=true", "pool.ignores_handovers=true"})
     EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {defect}), 0U) << defect;
-  }
 }
 
 TEST(CheckerTest, P1CountsTheProofThatReachesTheRelayFirst) {
