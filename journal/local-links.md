@@ -96,3 +96,17 @@ voice without a queue. It then gets a TCP link, ranks below it, and carries copi
 |---|---|
 | The mean loss ratio above 10%, as designed | It is forgotten after 10 s of silence, so each talkspurt would start on UDP again. It also exceeds 10% for 2 s after any outage and in every overload, which would open TCP connections from a whole tower. |
 | Counting unanswered proofs | A policer passes them in silence. |
+
+## Result
+
+Seed 7, which no choice was based on; `peak_elastic` at scale 0.025 and the others at 0.015. Cells are p99 in ms, except for the share.
+
+| Metric | Target | `peak_elastic` | `peak_tower_returns` | `peak_nat_rebind` | `peak_pool_restart` |
+|---|---|---|---|---|---|
+| `audio_gap_talking_ms` | 60; 100; 200; 1,500 | 60 | 260 | 180 | 1,060 |
+| `reattach_talking_ms` | 200 | 171 | 231 | 205 | 1,209 |
+| `call_setup_ms` | 420 | 495 | 407 | 417 | 3,763 |
+| `registration_new_address_ms` | 300 | 203 | 201 | | 11,697 |
+| `check_link_share` | 0.08 | 0.21 | 0.20 | 0.14 | 0.63 |
+
+In a sample of four phones, most check bytes were the direct checks of talking connections and their requests through relays; proofs were about a seventh.
