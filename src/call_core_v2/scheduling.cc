@@ -318,6 +318,12 @@ Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& nee
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
 }
 
+/// Returns whether the listener of a group takes two frames per packet at any level.
+bool shares_pairs(const PathSnapshot& primary, const StreamNeeds& needs) {
+  return needs.prefers_fan_out && primary.kind == PathKind::kRelayed &&
+         (needs.has_many_listeners || primary.is_contended);
+}
+
 std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
                                        const Tuning& tuning) {
   // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
@@ -326,7 +332,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
       needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
   // Single frames nearly double the bytes of a fan-out, and a queue inflates the measured jitter.
-  if (needs.has_many_listeners && primary.kind == PathKind::kRelayed && primary.is_congested &&
+  if (shares_pairs(primary, needs) && primary.is_congested &&
       needs.deadline - primary.base_delay >= needs.frame_interval)
     return 2;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
@@ -395,7 +401,7 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
   if (budget >= min_size + header_size / 2 || min_size > header_size)
     count = primary.level >= 1 ? 1 : 2;
   // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
-  if (needs.has_many_listeners && primary.kind == PathKind::kRelayed) count = 2;
+  if (shares_pairs(primary, needs)) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
   const float size =
       primary.level >= 1 ? max_size : budget - header_size / static_cast<float>(count);
