@@ -14,13 +14,16 @@ constexpr std::uint8_t kReportCopyCount = 2;
 constexpr ChallengeToken kHandshakeToken{0};
 // A longer round trip may be that of a repeated response, or of a retransmitted frame.
 constexpr Duration kMaxHandshakeQueueDelay = 30ms;
+// No route with a longer RTT meets the default deadline. A full queue gives such an RTT too, and
+// repeats it as a base delay does.
+constexpr Duration kMaxServerRtt = kUsualRtt + 2 * kDelayJitter;
 
-/// Returns a value that is equal for packets that came over the same links and relay. A frame
-/// packet does not name its sender's link.
+/// Returns a value that is equal for packets that came over the same links, or over the same relay
+/// and local link. A frame packet names no link of its sender, and must share the route of the
+/// answers that measure its base delay.
 std::uint64_t identify_route(const IncomingPacket& packet, const RealtimePayload& payload) {
   const std::uint64_t relay = packet.relay ? std::uint64_t{to_underlying(*packet.relay)} + 1 : 0;
-  const std::uint64_t sender_link =
-      packet.header.is_frame_packet ? kMaxLinkCount : to_underlying(payload.sender_link);
+  const std::uint64_t sender_link = packet.relay ? 0 : to_underlying(payload.sender_link);
   return relay << 16 | sender_link << 8 | to_underlying(packet.link);
 }
 
@@ -55,7 +58,7 @@ ClockExchange::ClockExchange(const CoreContext& context, DeviceId peer, const Pa
     : context_(context),
       paths_(paths),
       peer_(peer),
-      clock_(context.directory.get_clock(), handshake.paths.send_time),
+      clock_(context.directory.get_clock(), handshake.paths.send_time, kMaxServerRtt),
       is_responder_(handshake.is_responder),
       has_direct_response_(handshake.has_direct_response),
       response_time_(is_responder_ ? handshake.paths.send_time

@@ -236,6 +236,10 @@ void PeerClock::update_common_offsets() {
   }
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
+  if (server_offset_ && server_offset_->proven.get_width() > max_server_rtt_) {
+    Duration& lower = server_offset_->likely.lower;
+    lower = std::min(lower, server_offset_->proven.lower + 2 * kUsualLinkDelay);
+  }
   if (previous_offset && server_offset_ &&
       !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance +
                                        kTolerance)) {

@@ -29,8 +29,11 @@ class PeerClock {
  public:
   /// `device` must outlive the clock. `handshake_time` is when this device first sent its handshake
   /// message. The peer sent all its packets after that, which gives the first lower bound.
-  PeerClock(DeviceClock& device, TimePoint handshake_time)
-      : device_(device), handshake_time_(handshake_time) {}
+  /// If the lowest RTTs of both devices to a common clock add up to more than `max_server_rtt`, at
+  /// most the delay of two usual links counts as their base delay.
+  PeerClock(DeviceClock& device, TimePoint handshake_time,
+            Duration max_server_rtt = Duration::max())
+      : device_(device), handshake_time_(handshake_time), max_server_rtt_(max_server_rtt) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
@@ -94,6 +97,7 @@ class PeerClock {
 
   DeviceClock& device_;
   TimePoint handshake_time_;
+  Duration max_server_rtt_;
   OffsetFilter filter_{
       2 * kUsualLinkDelay,
       kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
