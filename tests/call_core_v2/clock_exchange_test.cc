@@ -74,7 +74,7 @@ class ClockExchangeTest : public testing::Test {
 
 TEST_F(ClockExchangeTest, HiddenStepThatAFullPacketRevealsMakesNoFramePacketLate) {
   exchange_challenge(90ms);
-  peer_offset += 40ms;
+  peer_offset += 48ms;
   now += 20ms;
   receive_packet(90ms);
   now += 20ms;
