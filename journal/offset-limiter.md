@@ -60,8 +60,51 @@ Of the seed gate's 102 exempt frames, 99 are those of seed 1411120, whose rise e
 
 The late frames without steps that were traced (3400353, 3000200) had 30 to 42 ms of asymmetry in the fastest packets, through a queue in every sample. P2 allows that, but the checker knows only the links' own asymmetry.
 
+## The new core
+
+On the same 2,000 seeds with hidden steps, the new core had late frames in 20 and the old core in 7. About 35 traces showed three kinds.
+
+| Kind | Seeds | Change |
+|---|---|---|
+| A frame packet names no link of its sender, so it had a route of its own, without a base delay. A full packet that revealed a step limited no frame. | 3601640, 3601716, 3601843 | A relayed route is the relay and the local link, for all packets |
+| A device starts or resumes behind a full queue. Its RTT of 200 to 400 ms recurs, so `DeviceClock` takes half of it for a base delay, and the servers' offset is up to 140 ms too high. | 3020232, 3020702, 3710283; with steps 3700063, 3701312 | If the RTTs of both devices to the server exceed 190 ms together, at most 70 ms count as their base delay |
+| A step together with a rise of the delay | 3600599, 3601342, 3701898 | None; see above |
+
+The second rule is a parameter of `PeerClock`, which the old core does not set. A distant path loses no lasting margin by it, because its own round trips still confirm its base delay.
+
+The sample has 368 seeds with steps and 279 without: those of 10,000 with a late frame or an unsafe packet, and every twentieth. It overstates each gain.
+
+| Variant | Late seeds, with and without steps | Unsafe | Dropped |
+|---|---|---|---|
+| Neither change | 38; 5 | 398; 54 | 27,060; 11,090 |
+| The limit of 70 ms alone | 31; 2 | 334; 26 | 27,773; 12,138 |
+| The same with 50 ms | 31; 2 | 322; 24 | 27,612; 12,180 |
+| Chosen: that and the common route | 23; 1 | 275; 20 | 28,578; 12,624 |
+| The common route only for the limiter, and not for the filter | 24; 2 | 306; 26 | 27,675; 12,295 |
+| The common route, and a limit of 94 ms at any RTT | 24; 1 | 288; 29 | 28,287; 12,503 |
+
+The common route alone took the late seeds from 18 to 11 of 3,000 with steps, but only from 20 to 18 of the next 2,000, where it dropped 9% more timely packets. Three other options were rejected:
+
+- **A frame packet takes the sender's link of the last full packet.** It needs a table, and left 19 of those 20 seeds.
+- **The links' pool delays as the base delay of a route without round trips.** With the common route, 9 to 11 seeds were late instead of 11.
+- **The limit only if the servers' likely range is wider than 30 ms.** A full queue can be more constant than that. On a later build, 14 seeds without steps stayed unsafe instead of 8, of 20.
+
+The figures below are from seeds that played no part in the choice. The target is no late frame, and it is missed.
+
+| Measure | Before | After |
+|---|---|---|
+| Late seeds of 3800000 to 3801999, with steps | 14 | 7 |
+| Late seeds of 3810000 to 3812999, without | 4 | 1, by at most 3 ms |
+| Timely packets that looked late, of all packets without steps | 2.4% | 2.8% |
+| Seeds with `unexplained_loss`, of those 5,000 | 471 | 508 |
+| On time in `peak_elastic` at scale 0.0125, seeds 9002 and 9003 | 0.9893, 0.9891 | 0.9887, 0.9892 |
+| The same in `peak_three_sites` | 0.8862, 0.9000 | 0.8811, 0.8968 |
+| The same in `peak_overload`, seed 9002 | 0.3926 | 0.3959 |
+
+None of those peaks had a late frame, before or after.
+
 ## Open
 
 - A device can miss a step of about its link's delay if the link changes too. In seed 3208168, its offset to the servers was 40 ms wrong for 30 s.
-- The new core's frame packets do not name their sender's link, so their route has no base delay, and only a negative age starts a suspicion.
+- A queue in every round trip since a device started still makes frames late if the RTT stays below 190 ms (3710212 with the new core).
 - If the servers show a step that the connection's stale proven range excludes, they are ignored (3300288 and 3300672 with the new core).
