@@ -37,6 +37,9 @@ class TokenBucket {
     tokens_ = std::max(tokens_ - amount, -capacity_);
   }
 
+  /// Adds `amount` tokens, up to the capacity.
+  void add_tokens(double amount) { tokens_ = std::min(tokens_ + amount, capacity_); }
+
   /// Returns the earliest time, not before `now`, at which `amount` tokens are available.
   [[nodiscard]] TimePoint get_available_time(double amount, TimePoint now) const {
     if (tokens_ >= amount) return now;

@@ -1,6 +1,7 @@
 #include "call_core_v2/link_egress.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "call_core/ip_overhead.h"
 
@@ -23,6 +24,8 @@ constexpr BudgetRule kRecoveryRule{2000, 100, 2};
 constexpr BudgetRule kUpkeepRule{200, 50, 0.5};
 // About 100 packets, whose answers delay a frame by a few milliseconds at most.
 constexpr double kMaxBurstSize = 10000;
+// A new connection brings the bytes of its setup, so that many at once do not wait for each other.
+constexpr double kSetupSize = 500;
 // After a move, the link is left to the calls of all devices that have moved to it.
 constexpr Duration kUpkeepPause = 2s;
 constexpr Duration kExplorationPause = 10s;
@@ -51,6 +54,9 @@ LinkEgress::LinkEgress(LinkId link, DatagramSink& sink, LinkMonitor& monitor)
 void LinkEgress::set_connection_count(std::size_t connection_count, TimePoint now) {
   scale_budget(recovery_budget_, kRecoveryRule, connection_count, now);
   scale_budget(upkeep_budget_, kUpkeepRule, connection_count, now);
+  const std::size_t previous_count = std::exchange(connection_count_, connection_count);
+  if (connection_count > previous_count)
+    recovery_budget_.add_tokens(kSetupSize * static_cast<double>(connection_count - previous_count));
 }
 
 void LinkEgress::mark_due(PacketSource& source, Priority priority) {

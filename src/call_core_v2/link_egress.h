@@ -81,6 +81,7 @@ class LinkEgress {
   absl::flat_hash_map<std::pair<PacketSource*, Priority>, Queue::iterator> entries_;
   TokenBucket recovery_budget_;
   TokenBucket upkeep_budget_;
+  std::size_t connection_count_ = 0;
   TimePoint pause_end_time_ = kDistantPast;
   TimePoint next_timeout_ = kNever;
 };
