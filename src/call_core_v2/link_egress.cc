@@ -56,7 +56,8 @@ void LinkEgress::set_connection_count(std::size_t connection_count, TimePoint no
   scale_budget(upkeep_budget_, kUpkeepRule, connection_count, now);
   const std::size_t previous_count = std::exchange(connection_count_, connection_count);
   if (connection_count > previous_count)
-    recovery_budget_.add_tokens(kSetupSize * static_cast<double>(connection_count - previous_count));
+    recovery_budget_.add_tokens(kSetupSize *
+                                static_cast<double>(connection_count - previous_count));
 }
 
 void LinkEgress::mark_due(PacketSource& source, Priority priority) {
