@@ -58,15 +58,20 @@ effect, between any two batches of input. The timers of silent connections now e
 
 `dispatcher_move` had a longest wait of 90 ms at a load of 0.62 from the second row on.
 
+The budget for responses grew with the connections only as a rate, so when 400 calls opened within 2 s, their setups waited for it and were
+repeated: 69 advances per call against 50 with 50 calls. A larger burst did not help (67), since a bucket does not fill when its capacity
+rises. Each new connection now brings 500 bytes.
+
 ## Reviews
 
 The first version advanced all paths and selected among them for each frame, at both ends: 6.6 to 9.1 times the cipher's time in
 `endpoint_bench`, a quarter of it in snapshots of paths. Now a *review* runs only after a control packet, a timeout or a change of the
-links, and every 90 ms of talk. That gave 3.7 to 5.4 on the same loaded machine, on which the release has 2.9 to 4.1. The rest of the
+links, and every 90 ms of talk. That gave 3.7 to 5.4. Three later runs, alternating with the release on a loaded machine, gave 3.5 to 4.3
+with one call and 5.0 to 6.8 with 200 or 2,000; the release had 3.4 to 3.8 and 3.5 to 4.6. The target of 3 is missed. The rest of the
 profile is flat; the largest part, about a tenth, is the ranking of links in every advance of the device.
 
-The heap of one end is 7.6 kB: 2.3 kB of `Channel`, 1.6 of the clock's routes and 1.4 of paths. The peak's figure of 15.8 kB adds
-24 kB per phone and the buffers of transfers.
+The heap of one end is 7.6 kB: 2.3 kB of `Channel`, 1.6 of the clock's routes and 1.4 of paths. The peak's figure of 16 to 17 kB
+at scale 0.015 adds 24 kB per phone and the buffers of transfers, and misses the target of 10. Without transfers it is 13.2 kB at scale 0.005.
 
 ## Direct paths without a pool
 
