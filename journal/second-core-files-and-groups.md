@@ -48,15 +48,17 @@ the listeners.
 | Direct paths compete with relayed ones | Listeners moved to them one by one, and their packets made the queue that kept them there: gaps of 4 s. |
 | No checks of direct paths | Nothing is left when the pool fails. They are checked as upkeep. |
 | A listener's packet leaves when its feedback changes the packing | One request per listener. Packets now leave only with a frame. |
-| Pairs of frames in every group | A listener with an uncertain clock lost every other frame. Only groups of six or more listeners pair without a queue. |
+| Pairs of frames in every group | A listener with an uncertain clock lost every other frame. Without pairs on contended links, `peak_crew_channel` had a mean gap of 52 ms instead of 25. Now a group pairs there, and with six or more listeners. |
+| A listener with little slack always gets a request at its own relay | Between two cellular links that is most listeners. Sparing contended links lowered the gap's p99 from 380 and 260 ms to 100 and 200. |
+| No flows for handovers on contended links | No gain in the peak, and 28 failing fuzz seeds instead of 22 |
 
 The copying relay is a home of the speaker, so the hop starts near the speaker and needs no estimator. A listener with less than 40 ms
-between its path's delay and its deadline gets a request at its own relay. A packet is sealed once, so a relay removes the copy from a
+between its path's delay and its deadline gets a request at its own relay, unless a link is contended. A packet is sealed once, so a relay removes the copy from a
 standby link as it does for a flow.
 
 A fan-out entry has one bit for a handover, which masks all links of the listener. The flow carries the frames while that would hold them.
 
 ## Open
 
-- With six listeners on 128 kbit/s, a listener that needs single frames gives the group a second request, and three of six seeds lose 4 to 9%.
-- If the pool fails within about 3 s of a large group's first talkspurt, not all direct paths are open, and gaps reach 800 ms.
+- With six listeners on 128 kbit/s, six seeds deliver 0.81 to 0.996 of the frames. A listener that needs single frames gives the group a second request.
+- About 4% of the group seeds fail a check of P2, mostly because a listener's clock margin or a change of its link makes the first frame of a pair late.

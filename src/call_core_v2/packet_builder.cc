@@ -430,9 +430,10 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   fan_out_->advance(now);
   const bool is_avoided = fan_out_->avoids_hop(*copying_relay, relay, now);
   const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
-  // A request per relay would lengthen a queue.
+  // A request per relay would cause a queue on a contended link, or lengthen one.
   const ServerId first_relay =
-      is_avoided || (lacks_slack && !path.is_congested) ? relay : *copying_relay;
+      is_avoided || (lacks_slack && !path.is_congested && !path.is_contended) ? relay
+                                                                              : *copying_relay;
   if (is_primary) {
     fan_out_->record_packet(path, first_relay, now);
     // A flow's handover names the links that are unanswered, and spares the others.
