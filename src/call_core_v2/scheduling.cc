@@ -297,7 +297,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   // The relay may have failed, alone or with the link.
   if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !is_scarce(primary)) {
     add_copy(selection.find_other_relay(primary, primary.link));
-    if (standby != nullptr && standby->state == LinkState::kUp && standby->uplink.queue_delay < kLongQueueDelay)
+    if (standby != nullptr && standby->state == LinkState::kUp &&
+        standby->uplink.queue_delay < kLongQueueDelay)
       add_copy(selection.find_other_relay(primary, standby->id));
   }
   // A relay on the primary's own link reaches the listener's standby.
@@ -339,7 +340,8 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
-  const bool has_queue = primary.is_congested && kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
+  const bool has_queue =
+      primary.is_congested && kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
   if (needs.reported_slack && !has_queue) slack = std::min(slack, *needs.reported_slack);
   return static_cast<std::uint8_t>(
       std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
