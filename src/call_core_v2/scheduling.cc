@@ -445,10 +445,7 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The wait for a frame that never came is no reason to drop the others on an estimate.
   const Duration time_left =
       newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
-  // An emergency call risks more of its frames on an estimate.
-  const Duration delay =
-      predict_min_delay(primary) -
-      (needs.is_emergency ? std::min(primary.queue_delay, kLongQueueDelay) : Duration{});
+  const Duration delay = predict_min_delay(primary);
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;

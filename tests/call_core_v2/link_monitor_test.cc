@@ -210,6 +210,11 @@ TEST_F(LinkMonitorTest, MeasuresEachDirectionAcrossClockOffsetsAndWrappingHopTim
   EXPECT_GT(monitor_.get_feedback(now_).decrease_time, now_ - 200ms);
 }
 
+TEST_F(LinkMonitorTest, FirstFlowSeesAStandingQueueByItsRoundTrip) {
+  receive_flow_reports(200ms, 100ms);
+  EXPECT_GT(monitor_.get_snapshot(now_).uplink.queue_delay, 80ms);
+}
+
 TEST_F(LinkMonitorTest, FirstFlowToAnotherRelayDoesNotHideAKnownQueue) {
   receive_flow_reports(1s, 0ms);
   receive_flow_reports(200ms, 40ms);

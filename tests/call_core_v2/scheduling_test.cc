@@ -226,6 +226,15 @@ TEST(SelectEncodingTest, PairsThenShrinksThenPacksThree) {
   }
 }
 
+TEST(SelectEncodingTest, PacksMoreAsTheLinkFills) {
+  PathSnapshot path = make_path({}, kWifi, {}, 70ms);
+  EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 1);
+  path.is_congested = true;
+  EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 2);
+  path.queue_delay = 30ms;
+  EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 3);
+}
+
 TEST(SelectEncodingTest, SpendsOnlyTheReportedSlack) {
   StreamNeeds needs = kElasticNeeds;
   needs.reported_slack = 15ms;
