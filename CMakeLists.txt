@@ -20,7 +20,7 @@ include(cmake/dependencies.cmake)
 include(cmake/build_speed.cmake)
 roamlink_add_precompiled_header(roamlink_module_headers)
 
-set(directories src apps sim)
+set(directories src apps sim bindings/jvm)
 if(ROAMLINK_BUILD_TESTS)
   enable_testing()
   list(APPEND directories lab tests bench examples)

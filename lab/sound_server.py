@@ -91,6 +91,11 @@ class SoundServer:
         )
         wait_until(socket_path.exists, "the sound server")
 
+    def add_null_sink(self, name: str) -> None:
+        """Add a sink that is not recorded. The source `name`.monitor gives what it plays."""
+        options = [f"sink_name={name}", f"rate={SAMPLE_RATE}", "norewinds=1"]
+        self._start_program("pactl", "load-module", "module-null-sink", *options).wait_for_success()
+
     def start_clicks(self, duration_s: float) -> float:
         """Start to record, and to play a click track into the room. Return the time."""
         create_click_track(duration_s).tofile(self._directory / "clicks.raw")

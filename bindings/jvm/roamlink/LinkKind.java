@@ -1,0 +1,4 @@
+package roamlink;
+
+/** The type of a network. */
+public enum LinkKind { WIFI, CELLULAR, MESH, WIRED }
