@@ -86,7 +86,16 @@ bool FileChannel::poll_path_change(TimePoint now) {
   return std::exchange(path_hash_, hash) != hash;
 }
 
-bool FileChannel::has_file_path(TimePoint now) { return !select_options(now).empty(); }
+bool FileChannel::has_file_path(TimePoint now) {
+  // A gateway forwards no file bytes on a metered uplink.
+  const auto is_refused = [](const LinkCandidates* link) {
+    return link != nullptr && is_gateway_link(link->id) && link->is_metered;
+  };
+  return std::ranges::any_of(select_options(now), [&](const Option& option) {
+    return !is_refused(&context_.links.find_link(option.path.local_link)->candidates) &&
+           !is_refused(paths_.get_peer_candidates().find_link(option.path.remote_link));
+  });
+}
 
 std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   absl::erase_if(usages_, [now](const auto& entry) {
@@ -135,6 +144,7 @@ FileChannel::Options FileChannel::select_options(TimePoint now) {
       add_option(path, peer.find_link(path.remote_link.value_or(LinkId{})), options, now);
       continue;
     }
+    if (!context_.links.find_link(path.link)->reaches_pool()) continue;
     for (const LinkCandidates& remote : peer.links) {
       if (!remote.is_silent && is_bound_at(remote, *relay)) add_option(path, &remote, options, now);
     }
