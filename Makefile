@@ -14,7 +14,7 @@ BUILD_RELEASE := cmake --build --preset release --parallel $(JOBS)
 .NOTPARALLEL:
 
 build: configure
-	$(BUILD_RELEASE) --target apps/all examples/all lab/all packaging/all sim/all src/all
+	$(BUILD_RELEASE) --target apps/all bindings/jvm/all examples/all lab/all packaging/all sim/all src/all
 
 configure: packages/build
 	cmake --preset release

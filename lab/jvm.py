@@ -43,7 +43,9 @@ def check_jni_warnings(process: Process) -> None:
 class JvmTelephone:
     """examples/jvm/NetworkHandover.java on a phone that routes each address over its own link."""
 
-    def __init__(self, phone: Phone, sound_server: SoundServer, *, is_speaking: bool, checks_jni: bool = True) -> None:
+    def __init__(
+        self, phone: Phone, sound_server: SoundServer, *, is_speaking: bool, checks_jni: bool = True
+    ) -> None:
         """One that `is_speaking` records the room and is not heard; the other is the reverse."""
         sound_server.add_null_sink(phone.name)
         environment = sound_server.environment | {

@@ -48,11 +48,11 @@ if [[ ! -x $RUFF_PREFIX/bin/ruff ]] && command -v micromamba >/dev/null; then
   micromamba create --quiet --yes --prefix "$RUFF_PREFIX" --channel conda-forge "ruff=$RUFF_VERSION"
 fi
 
-readonly NATIVE_FILES='\.(h|c|cc)$' PYTHON_FILES='\.pyi?$'
+readonly CLANG_FORMAT_FILES='\.(h|c|cc|java)$' PYTHON_FILES='\.pyi?$'
 if $applies_fixes; then
-  run_linter clang-format "$NATIVE_FILES" clang-format-14 -i
+  run_linter clang-format "$CLANG_FORMAT_FILES" clang-format-14 -i
 fi
-run_linter clang-format "$NATIVE_FILES" clang-format-14 --dry-run --Werror
+run_linter clang-format "$CLANG_FORMAT_FILES" clang-format-14 --dry-run --Werror
 if command -v ruff >/dev/null; then
   if $applies_fixes; then
     run_linter ruff "$PYTHON_FILES" ruff check --quiet --fix-only

@@ -23,7 +23,7 @@ public final class FrameCostProbe {
       while (count < costsNs.length) {
         payload.clear();
         destination.clear();
-        Thread.sleep(Long.parseLong(arguments[3]));
+        waitForInterval(Long.parseLong(arguments[3]));
         long startNs = System.nanoTime();
         boolean hasFrame = receiver.pollEvent() != null && incoming.pollFrame(destination) != null;
         outgoing.sendFrame(payload);
@@ -33,6 +33,15 @@ public final class FrameCostProbe {
         }
       }
       Arrays.stream(costsNs).forEach(System.out::println);
+    }
+  }
+
+  private static void waitForInterval(long intervalUs) throws InterruptedException {
+    long endNs = System.nanoTime() + intervalUs * 1000;
+    if (intervalUs >= 1000) {
+      Thread.sleep(intervalUs / 1000);
+    }
+    while (System.nanoTime() < endNs) {
     }
   }
 

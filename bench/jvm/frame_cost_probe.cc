@@ -1,4 +1,4 @@
-// Usage: frame_cost_probe SENDER_STATE_DIRECTORY RECEIVER_STATE_DIRECTORY FRAME_COUNT INTERVAL_MS
+// Usage: frame_cost_probe SENDER_STATE_DIRECTORY RECEIVER_STATE_DIRECTORY FRAME_COUNT INTERVAL_US
 // Prints, for each frame, the nanoseconds in the C API to take its event, receive it and send one.
 #include <array>
 #include <chrono>
@@ -35,6 +35,14 @@ std::uint64_t wait_for_event(roamlink_endpoint* endpoint, roamlink_event_type ty
   }
 }
 
+/// Spins for less than 1 ms, which keeps the caches warm.
+void wait_for_interval(std::chrono::microseconds interval) {
+  const auto end_time = std::chrono::steady_clock::now() + interval;
+  std::this_thread::sleep_for(std::chrono::floor<std::chrono::milliseconds>(interval));
+  while (std::chrono::steady_clock::now() < end_time) {
+  }
+}
+
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
@@ -51,7 +59,7 @@ int main(int /*argument_count*/, char** arguments) {
   roamlink_frame frame{.struct_size = sizeof(frame)};
   std::vector<std::chrono::nanoseconds> costs;
   while (costs.size() < std::stoul(arguments[3])) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::stoi(arguments[4])));
+    wait_for_interval(std::chrono::microseconds(std::stoi(arguments[4])));
     const auto start_time = std::chrono::steady_clock::now();
     const roamlink_event* event = nullptr;
     const bool has_frame = roamlink_wait_event(receiver, 0, &event) == ROAMLINK_OK &&

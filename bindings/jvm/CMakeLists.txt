@@ -38,8 +38,8 @@ function(roamlink_add_jni_library name library)
   install(TARGETS ${name} DESTINATION ${CMAKE_INSTALL_LIBDIR}/jni COMPONENT java)
 endfunction()
 
-roamlink_add_jni_library(roamlink_jni roamlink::c jni/call_methods.cc jni/endpoint_methods.cc
-                         jni/event_methods.cc jni/transfer_methods.cc)
+roamlink_add_jni_library(roamlink_jni roamlink::c jni/call_methods.cc jni/callbacks.cc
+                         jni/endpoint_methods.cc jni/event_methods.cc jni/transfer_methods.cc)
 if(ROAMLINK_BUILD_AUDIO)
   roamlink_add_jni_library(roamlink_audio_jni roamlink::audio_c jni/audio_methods.cc)
 endif()

@@ -1,11 +1,15 @@
 import java.io.File;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -20,6 +24,7 @@ import roamlink.Frame;
 import roamlink.FrameOptions;
 import roamlink.LinkKind;
 import roamlink.LinkOptions;
+import roamlink.RoamlinkException;
 
 /** Lifetimes, threads, links, lookups and errors. */
 final class EndpointCases extends Fixture {
@@ -121,6 +126,28 @@ final class EndpointCases extends Fixture {
     waitForEvent(alice, Event.CallResumed.class);
   }
 
+  static void testSocketBinderDecidesOnEachSocket() throws Exception {
+    List<String> linkNames = new CopyOnWriteArrayList<>();
+    EndpointOptions options = createOptions("alice");
+    options.discoversLinks = false;
+    options.socketBinder = (linkName, descriptor) -> {
+      assertTrue(Files.readSymbolicLink(new File("/proc/self/fd/" + descriptor).toPath())
+                     .toString()
+                     .startsWith("socket:"));
+      linkNames.add(linkName);
+      if (!linkName.equals("loopback")) {
+        throw new IOException("the network is gone");
+      }
+    };
+    Endpoint alice = Endpoint.open(options);
+    LinkOptions lost = new LinkOptions("lost", LinkKind.WIFI);
+    lost.addresses = createLoopbackLink().addresses;
+    assertThrows(RoamlinkException.class, () -> alice.addLink(lost));
+    alice.addLink(createLoopbackLink());
+    waitForEvent(alice, Event.Registered.class);
+    assertEquals(Arrays.asList("lost", "loopback"), new ArrayList<>(linkNames).subList(0, 2));
+  }
+
   static void testBadArgumentsGetClearErrors() throws Exception {
     final ErrorCode invalid = ErrorCode.INVALID_ARGUMENT;
     assertFails(
@@ -141,7 +168,7 @@ final class EndpointCases extends Fixture {
     assertFails(invalid, "", () -> alice.setTimeReference(Instant.now(), Duration.ofSeconds(-1)));
     LinkOptions link = new LinkOptions("stdin", LinkKind.WIRED);
     link.socketDescriptors = new int[] {0};
-    assertFails(invalid, "socket", () -> alice.addLink(link));
+    assertFails(ErrorCode.IO_ERROR, "non-socket", () -> alice.addLink(link));
     CallOptions callOptions = new CallOptions();
     callOptions.deadline = Duration.ZERO;
     assertFails(invalid, "deadline", () -> alice.openCall("bob", callOptions));

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.jvm import create_java_command
 from lab.process import wait_until
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
@@ -25,7 +26,7 @@ def run_command(*arguments, **options):
 def extract_packages(build_directory, directory):
     run_command("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", directory)
     packages = list(directory.glob("*.deb"))
-    assert len(packages) == 6
+    assert len(packages) == 7
     for package in packages:
         run_command("dpkg-deb", "--extract", package, directory / "root")
     return directory / "root/usr"
@@ -107,6 +108,7 @@ def check_calls(prefix, pool):
     wait_until(lambda: b"hello" in far.receive_frames(0.005), "a frame from Python")
     process.kill()
     check_audio(prefix, pool, far)
+    check_jvm_binding(prefix, pool, far)
 
     console = pool.create_bridge()
     rtp_option = console.option.replace("--udp-bridge", "--rtp-bridge")
@@ -141,6 +143,22 @@ def check_audio(prefix, pool, far):
             process.close_stdin()
         wait_until(lambda: 80 in map(len, far.receive_frames(0.005)), f"Opus from {command}")
         process.kill()
+
+
+def check_jvm_binding(prefix, pool, far):
+    """Sends Opus to bob's bridge `far` through the installed jar and both JNI libraries."""
+    command = create_java_command(
+        str(TEST_DIRECTORY / "SendAudio.java"),
+        class_path=(prefix / "share/java/roamlink.jar",),
+        library_directory=prefix / "lib/jni",
+    )
+    far.receive_frames(0.5)
+    state_directory = pool.fleet_directory / "devices/carol"
+    process = pool.start_process("env", f"ROAMLINK_STATE_DIR={state_directory}", *command)
+    wait_until(lambda: 80 in map(len, far.receive_frames(0.005)), "Opus from Java", 60)
+    libraries = {entry.path for entry in process.get_system_process().memory_maps()}
+    assert not [path for path in libraries if "libroamlink" in path and str(prefix) not in path]
+    process.kill()
 
 
 @pytest.fixture

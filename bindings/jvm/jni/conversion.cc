@@ -113,6 +113,7 @@ TextList::TextList(jobject strings) {
 }
 
 jobject Converter<const char*>::to_java(const char* value) {
+  if (value == nullptr) return nullptr;
   const Bytes bytes(reinterpret_cast<const std::uint8_t*>(value), std::strlen(value));
   return call_static_method(get_runtime().decode_text, Converter<Bytes>::to_java(bytes));
 }

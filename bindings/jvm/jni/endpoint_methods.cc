@@ -1,35 +1,9 @@
+#include "callbacks.h"
 #include "methods.h"
 #include "native_method.h"
 
 namespace roamlink::jni {
 namespace {
-
-/// The first call must come from a Java thread, because only that has the application's classes.
-const Method& get_log_method() {
-  static const Method method =
-      find_static_method("roamlink/Native", "writeLog", "(ZLjava/lang/String;)V");
-  return method;
-}
-
-/// The first parameter of AttachCurrentThread is `void**` in the JDK and `JNIEnv**` in the NDK.
-template <typename Environment>
-bool attach_thread(jint (JavaVM::*attach)(Environment**, void*)) {
-  Environment* environment = nullptr;
-  return (get_machine().*attach)(&environment, nullptr) == JNI_OK;
-}
-
-/// Runs on a thread of the library, which must not end while it is attached.
-void write_log(void* /*context*/, bool is_warning, const char* message) {
-  if (!attach_thread(&JavaVM::AttachCurrentThreadAsDaemon)) return;
-  run_guarded([&] {
-    const Method& method = get_log_method();
-    get_environment().CallStaticVoidMethod(method.owner, method.id,
-                                           Converter<bool>::to_java(is_warning),
-                                           Converter<const char*>::to_java(message));
-  });
-  get_environment().ExceptionDescribe();
-  get_machine().DetachCurrentThread();
-}
 
 roamlink_endpoint* open_endpoint(const char* state_directory, const char* receive_directory,
                                  std::uint64_t max_transfer_size, bool accepts_streams,
@@ -40,8 +14,8 @@ roamlink_endpoint* open_endpoint(const char* state_directory, const char* receiv
                                  const TextList& excluded_links, bool uses_tcp_fallback,
                                  bool uses_port_mapping, bool forwards_for_neighbors,
                                  bool forwards_files_over_cellular,
-                                 std::uint32_t gateway_rate_bits_per_s) {
-  get_log_method();
+                                 std::uint32_t gateway_rate_bits_per_s, void* binder_key) {
+  initialize_callbacks();
   const roamlink_endpoint_options options{
       .struct_size = sizeof(options),
       .state_directory = state_directory,
@@ -65,7 +39,9 @@ roamlink_endpoint* open_endpoint(const char* state_directory, const char* receiv
       .refused_sender_count = refused_senders.size(),
       .max_transfers_per_sender = max_transfers_per_sender,
       .max_bytes_per_sender = max_bytes_per_sender,
-      .forwards_files_over_cellular = forwards_files_over_cellular};
+      .forwards_files_over_cellular = forwards_files_over_cellular,
+      .bind_socket = binder_key != nullptr ? bind_socket : nullptr,
+      .bind_socket_context = binder_key};
   roamlink_endpoint* endpoint = nullptr;
   check_status(roamlink_open_endpoint(&options, &endpoint));
   return endpoint;

@@ -1,5 +1,6 @@
 package roamlink;
 
+import java.io.Closeable;
 import java.util.List;
 import org.jetbrains.annotations.NotNull;
 
@@ -9,7 +10,7 @@ import org.jetbrains.annotations.NotNull;
  * <p>Samples are mono, at the session's sample rate. The session and its endpoint may be closed in
  * either order.
  */
-public final class AudioSession implements AutoCloseable {
+public final class AudioSession implements Closeable {
   /** The label of a call that carries this library's audio. */
   public static final @NotNull String LABEL = "opus";
 

@@ -1,12 +1,13 @@
 package roamlink;
 
+import java.io.Closeable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jetbrains.annotations.NotNull;
 import org.jetbrains.annotations.Nullable;
 
 /** A call of an {@link Endpoint}. Thread-safe, but a buffer must have one user at a time. */
-public class Call extends Session implements AutoCloseable {
+public class Call extends Session implements Closeable {
   /** In bytes. */
   public static final int MAX_FRAME_SIZE = 960;
 
@@ -35,9 +36,13 @@ public class Call extends Session implements AutoCloseable {
     ByteBuffer source = payload.isDirect() ? payload : getStagingBuffer().put(payload.duplicate());
     int offset = payload.isDirect() ? payload.position() : 0;
     long ageUs = Conversion.toMicroseconds(options.age);
-    handle.run(pointer
-        -> Native.sendFrame(pointer, id, source, offset, size, ageUs, options.endsTalkspurt,
-            options.fallbackPayload));
+    long pointer = handle.acquire();
+    try {
+      Native.sendFrame(
+          pointer, id, source, offset, size, ageUs, options.endsTalkspurt, options.fallbackPayload);
+    } finally {
+      handle.release();
+    }
     payload.position(payload.limit());
   }
 
@@ -111,8 +116,13 @@ public class Call extends Session implements AutoCloseable {
     }
     ByteBuffer target = destination.isDirect() ? destination : getStagingBuffer();
     int offset = destination.isDirect() ? position : 0;
-    Frame frame =
-        handle.apply(pointer -> Native.receiveFrame(pointer, id, timeoutUs, target, offset));
+    Frame frame;
+    long pointer = handle.acquire();
+    try {
+      frame = Native.receiveFrame(pointer, id, timeoutUs, target, offset);
+    } finally {
+      handle.release();
+    }
     if (frame != null) {
       if (target != destination) {
         target.get(destination.array(), destination.arrayOffset() + position, frame.size);

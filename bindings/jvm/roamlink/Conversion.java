@@ -4,7 +4,6 @@ import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -57,13 +56,16 @@ final class Conversion {
 
   /** Saturates at the limits of a long. */
   static long toMicroseconds(Duration duration) {
+    if (duration == Duration.ZERO) {
+      return 0;
+    }
     long wholeUs = TimeUnit.SECONDS.toMicros(duration.getSeconds());
     long fractionUs = TimeUnit.NANOSECONDS.toMicros(duration.getNano());
     return Math.min(wholeUs, Long.MAX_VALUE - fractionUs) + fractionUs;
   }
 
   static Duration toDuration(long microseconds) {
-    return Duration.of(microseconds, ChronoUnit.MICROS);
+    return Duration.ofNanos(microseconds * 1000);
   }
 
   static void checkRange(String name, long value, long min, long max) {

@@ -1,5 +1,6 @@
 package roamlink;
 
+import java.io.Closeable;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -18,20 +19,29 @@ import org.jetbrains.annotations.Nullable;
  * <p>Thread-safe. Failures are {@link RoamlinkException}s, and diagnostics go to the logger
  * "roamlink" of java.util.logging.
  */
-public final class Endpoint implements AutoCloseable {
+public final class Endpoint implements Closeable {
   final Handle handle;
   private final String name;
   /** By the name of each added link. Guarded by itself. */
   private final Map<String, Integer> linkIds = new HashMap<>();
 
-  private Endpoint(long pointer) {
-    handle = new Handle("the endpoint", pointer, Native::freeEndpoint);
+  private Endpoint(long pointer, long binderKey) {
+    handle = new Handle("the endpoint", pointer, freedPointer -> {
+      Native.freeEndpoint(freedPointer);
+      Callbacks.removeBinder(binderKey);
+    });
     name = Native.getDeviceName(pointer);
   }
 
   /** Loads the identity, locks the state directory and starts to register. Blocks on the disk. */
   public static @NotNull Endpoint open(@NotNull EndpointOptions options) {
-    return new Endpoint(options.openEndpoint());
+    long binderKey = Callbacks.addBinder(options.socketBinder);
+    try {
+      return new Endpoint(options.openEndpoint(binderKey), binderKey);
+    } catch (RuntimeException error) {
+      Callbacks.removeBinder(binderKey);
+      throw error;
+    }
   }
 
   /** Returns the version of the native library, such as "0.4.0". */
@@ -174,6 +184,11 @@ public final class Endpoint implements AutoCloseable {
   }
 
   private Event takeEvent(long timeoutUs) {
-    return handle.apply(pointer -> Native.waitEvent(pointer, this, timeoutUs));
+    long pointer = handle.acquire();
+    try {
+      return Native.waitEvent(pointer, this, timeoutUs);
+    } finally {
+      handle.release();
+    }
   }
 }

@@ -24,6 +24,8 @@ public final class EndpointOptions {
   public long maxBytesPerSender;
   /** False uses only the links of {@link Endpoint#addLink}, as an Android application must. */
   public boolean discoversLinks = true;
+  /** Null leaves the sockets of added links to the routing table. */
+  public @Nullable SocketBinder socketBinder;
   /** The UDP port of every discovered link. */
   public int port;
   /** Shell patterns, such as "lte*", of discovered links. File data avoids the metered ones. */
@@ -36,7 +38,7 @@ public final class EndpointOptions {
   /** The limit of the forwarding for neighbors. */
   public int gatewayRateBitsPerSecond;
 
-  long openEndpoint() {
+  long openEndpoint(long binderKey) {
     Conversion.checkUnsigned("maxTransferSize", maxTransferSize);
     Conversion.checkUnsigned("maxTransfersPerSender", maxTransfersPerSender);
     Conversion.checkUnsigned("maxBytesPerSender", maxBytesPerSender);
@@ -47,6 +49,7 @@ public final class EndpointOptions {
         Conversion.toArray(allowedSenders), Conversion.toArray(refusedSenders),
         maxTransfersPerSender, maxBytesPerSender, discoversLinks, port,
         Conversion.toArray(meteredLinks), Conversion.toArray(excludedLinks), usesTcpFallback,
-        usesPortMapping, forwardsForNeighbors, forwardsFilesOverCellular, gatewayRateBitsPerSecond);
+        usesPortMapping, forwardsForNeighbors, forwardsFilesOverCellular, gatewayRateBitsPerSecond,
+        binderKey);
   }
 }

@@ -29,6 +29,6 @@ public final class Frame extends Value {
     this.size = size;
     this.isFallback = isFallback;
     this.endsTalkspurt = endsTalkspurt;
-    this.speaker = speaker.isEmpty() ? null : speaker;
+    this.speaker = speaker;
   }
 }

@@ -22,10 +22,16 @@ final class Handle {
 
   /** Returns the pointer, which is valid until {@link #release}. */
   long acquire() {
-    if (isClosed.get() || referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
-      throw new RoamlinkException(ErrorCode.CLOSED, description + " is closed");
+    while (true) {
+      int count = referenceCount.get();
+      // The count reaches 0 only after isClosed is set.
+      if (isClosed.get()) {
+        throw new RoamlinkException(ErrorCode.CLOSED, description + " is closed");
+      }
+      if (referenceCount.compareAndSet(count, count + 1)) {
+        return pointer;
+      }
     }
-    return pointer;
   }
 
   void release() {
@@ -34,6 +40,9 @@ final class Handle {
     }
   }
 
+  /**
+   * Code that runs for each frame avoids this method, whose lambda is slow until it is compiled.
+   */
   <T> T apply(LongFunction<T> function) {
     long acquiredPointer = acquire();
     try {

@@ -2,23 +2,14 @@ package roamlink;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 
 /** The functions of roamlink.h. A failure is a RoamlinkException, and a timeout is null. */
 final class Native {
-  private static final Logger LOGGER = Logger.getLogger("roamlink");
-
   static {
     System.loadLibrary("roamlink_jni");
   }
 
   private Native() {}
-
-  /** Called by native code. */
-  static void writeLog(boolean isWarning, String message) {
-    LOGGER.log(isWarning ? Level.WARNING : Level.FINE, message);
-  }
 
   static native String getVersion();
   static native long openEndpoint(String stateDirectory, String receiveDirectory,
@@ -26,7 +17,7 @@ final class Native {
       String[] refusedSenders, int maxTransfersPerSender, long maxBytesPerSender,
       boolean discoversLinks, int port, String[] meteredLinks, String[] excludedLinks,
       boolean usesTcpFallback, boolean usesPortMapping, boolean forwardsForNeighbors,
-      boolean forwardsFilesOverCellular, int gatewayRateBitsPerSecond);
+      boolean forwardsFilesOverCellular, int gatewayRateBitsPerSecond, long binderKey);
   static native void closeEndpoint(long endpoint);
   static native void freeEndpoint(long endpoint);
   static native String getDeviceName(long endpoint);
