@@ -38,7 +38,7 @@ def main() -> None:
             java_us = measure_median_us(case, *java_command)
             verdict = "met" if java_us - c_us < TARGET_US else "MISSED"
             print(
-                f"{case}, round {index}: medians of {c_us:.1f} us in C and {java_us:.1f} us in Java; "
+                f"{case}, round {index}: median {c_us:.1f} us in C, {java_us:.1f} us in Java; "
                 f"added {java_us - c_us:.1f} us (target {TARGET_US}: {verdict})"
             )
 

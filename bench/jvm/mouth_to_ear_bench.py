@@ -30,9 +30,8 @@ def measure_round(directory: Path, seed: int, *, has_wifi: bool) -> None:
         time.sleep(WARM_UP_S)
         start_time = sound_server.start_clicks(TRACK_DURATION_S)
         if not has_wifi:
-            print(
-                f"round {seed}, only LTE:         {describe_delays(sound_server.measure_delays_ms())}"
-            )
+            delays_ms = sound_server.measure_delays_ms()
+            print(f"round {seed}, only LTE:         {describe_delays(delays_ms)}")
             return
         time.sleep(TRACK_DURATION_S / 2)
         index = int((lab.fail_links(alice.wifi, bob.wifi) - start_time) / CLICK_INTERVAL_S)

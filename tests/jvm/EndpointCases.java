@@ -175,11 +175,12 @@ final class EndpointCases extends Fixture {
 
     Call call = alice.openCall("bob");
     ByteBuffer large = ByteBuffer.allocateDirect(Call.MAX_FRAME_SIZE + 1);
-    assertFails(invalid, "got 961", () -> call.sendFrame(large));
+    assertFails(ErrorCode.LIMIT_EXCEEDED, "size 961", () -> call.sendFrame(large));
     assertEquals(0, large.position());
     FrameOptions frameOptions = new FrameOptions();
     frameOptions.fallbackPayload = new byte[Call.MAX_FRAME_SIZE + 1];
-    assertFails(invalid, "fallback", () -> call.sendFrame(ByteBuffer.allocate(1), frameOptions));
+    assertFails(ErrorCode.LIMIT_EXCEEDED, "size 961",
+        () -> call.sendFrame(ByteBuffer.allocate(1), frameOptions));
     assertFails(invalid, "writable", () -> call.pollFrame(large.asReadOnlyBuffer()));
     assertFails(invalid, "960 bytes", () -> call.pollFrame(ByteBuffer.allocateDirect(959)));
     assertFails(invalid, "deadline", () -> call.setDeadline(Duration.ofDays(1)));

@@ -32,7 +32,10 @@ public class Call extends Session implements Closeable {
   /** Submits the remaining bytes of {@code payload}, and advances its position. Never waits. */
   public final void sendFrame(@NotNull ByteBuffer payload, @NotNull FrameOptions options) {
     int size = payload.remaining();
-    Conversion.checkRange("the size of payload", size, 0, MAX_FRAME_SIZE);
+    if (size > MAX_FRAME_SIZE) {
+      throw new RoamlinkException(ErrorCode.LIMIT_EXCEEDED,
+          "frame size " + size + " exceeds the limit of " + MAX_FRAME_SIZE + " bytes");
+    }
     ByteBuffer source = payload.isDirect() ? payload : getStagingBuffer().put(payload.duplicate());
     int offset = payload.isDirect() ? payload.position() : 0;
     long ageUs = Conversion.toMicroseconds(options.age);
