@@ -1,6 +1,7 @@
 """Measures the time that the JVM binding adds to a frame: sending it, its event and receiving it.
 
-The probes for the C API and for Java take turns on loopback. Each round starts a new JVM.
+One thread alternates between the C API and the binding, on loopback.
+Each round starts a new JVM.
 """
 
 import argparse
@@ -11,12 +12,11 @@ from pathlib import Path
 
 from lab.jvm import create_java_command
 from lab.loopback import LoopbackPool
-from lab.sandbox import BUILD_DIRECTORY
 
 TARGET_US = 10
 TIMEOUT_S = 600
-CASES = {"continuous": (20_000, 250), "paced": (500, 20_000)}
-"""The frame count and the interval in microseconds. A paced thread sleeps, and its caches cool."""
+CASES = {"continuous": (20_000, 250), "paced": (250, 20_000)}
+"""The count of frame pairs and the interval in microseconds. A paced thread sleeps."""
 
 
 def main() -> None:
@@ -26,16 +26,12 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory, LoopbackPool(Path(directory)) as pool:
         pool.start_servers()
         state_directories = [pool.add_device(name).state_directory for name in ("alice", "bob")]
-
-        def measure_median_us(case: str, *command: object) -> float:
+        command = create_java_command("roamlink.FrameCostProbe", checks_jni=False)
+        for case, index in itertools.product(CASES, range(round_count)):
             process = pool.start_process(*command, *state_directories, *CASES[case])
             process.wait_for_success(TIMEOUT_S)
-            return statistics.median(map(int, process.read_stdout().split())) / 1000
-
-        java_command = create_java_command("FrameCostProbe", checks_jni=False)
-        for case, index in itertools.product(CASES, range(round_count)):
-            c_us = measure_median_us(case, BUILD_DIRECTORY / "bin" / "frame_cost_probe")
-            java_us = measure_median_us(case, *java_command)
+            times_ns = list(map(int, process.read_stdout().split()))
+            c_us, java_us = (statistics.median(times_ns[start::2]) / 1000 for start in (0, 1))
             verdict = "met" if java_us - c_us < TARGET_US else "MISSED"
             print(
                 f"{case}, round {index}: median {c_us:.1f} us in C, {java_us:.1f} us in Java; "
