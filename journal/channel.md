@@ -46,17 +46,32 @@ checks, 40,000 in all. The egress sent them at its full budget of 10,000 packets
 one receive batch ran between two such advances, so the process read about 100 datagrams per second. A budget in bytes does not protect
 a CPU. The last row ends at 60 s of the scenario's 84.
 
-`dispatcher_move` has a longest wait of 90 ms at a load of 0.62.
+That result was luck. After unrelated changes the collapse returned, with 2,683 ends closed and almost nothing sent. A timeout that has
+passed on the true clock but not on the input clock is deferred by 4 ms, so during a backlog every overdue connection was advanced, to no
+effect, between any two batches of input. The timers of silent connections now expire on the input clock.
+
+| Case, with that change | Longest wait for audio | Calls closed |
+|---|---|---|
+| `dispatcher_outage`, seed 2, peak load 0.99 | 154 ms | 0 |
+| 1,000 calls at 12, 16 and 20 times the CPU costs, which is up to twice the load | 201, 983 and 2,380 ms | 0 |
+| `bench/dispatcher` on real sockets, one run: move; outage of 5 s | 53; 106 ms | 0 |
+
+`dispatcher_move` had a longest wait of 90 ms at a load of 0.62 from the second row on.
+
+The budget for responses grew with the connections only as a rate, so when 400 calls opened within 2 s, their setups waited for it and were
+repeated: 69 advances per call against 50 with 50 calls. A larger burst did not help (67), since a bucket does not fill when its capacity
+rises. Each new connection now brings 500 bytes.
 
 ## Reviews
 
 The first version advanced all paths and selected among them for each frame, at both ends: 6.6 to 9.1 times the cipher's time in
 `endpoint_bench`, a quarter of it in snapshots of paths. Now a *review* runs only after a control packet, a timeout or a change of the
-links, and every 90 ms of talk. That gave 3.7 to 5.4 on the same loaded machine, on which the release has 2.9 to 4.1. The rest of the
+links, and every 90 ms of talk. That gave 3.7 to 5.4. Three later runs, alternating with the release on a loaded machine, gave 3.5 to 4.3
+with one call and 5.0 to 6.8 with 200 or 2,000; the release had 3.4 to 3.8 and 3.5 to 4.6. The target of 3 is missed. The rest of the
 profile is flat; the largest part, about a tenth, is the ranking of links in every advance of the device.
 
-The heap of one end is 7.6 kB: 2.3 kB of `Channel`, 1.6 of the clock's routes and 1.4 of paths. The peak's figure of 15.8 kB adds
-24 kB per phone and the buffers of transfers.
+The heap of one end is 7.6 kB: 2.3 kB of `Channel`, 1.6 of the clock's routes and 1.4 of paths. The peak's figure of 16 to 17 kB
+at scale 0.015 adds 24 kB per phone and the buffers of transfers, and misses the target of 10. Without transfers it is 13.2 kB at scale 0.005.
 
 ## Direct paths without a pool
 
@@ -75,3 +90,13 @@ The model had no direct paths, and 71 tests of `tests/endpoint` failed at first.
 
 The step's tolerance was first three times the current jitter. The step itself raised that, so a queue that grew by 1 ms per frame
 passed for constant. It is now taken from before the step.
+
+On links, the same tests showed two more faults. A link that voice had left for its queue looked free after 400 ms without a sample, and was
+preferred again; its cost now keeps the queue of its proofs. And five delayed frames before a pause refused the next talkspurt, because the
+starting level of 0 counted toward a shortage.
+
+## A gap in P1
+
+A record of unanswered media expired after 5 s, on the assumption that every relay's proof has lapsed by then. A peer that no longer
+receives but still sends renews a proof with its last cookie, so a second relay forwarded for 240 ms more, 5.7 s after the change of
+owner (`UnansweredMediaTest.GroupVoiceStopsWithin300Ms`). A record now expires only if the peer has answered since.

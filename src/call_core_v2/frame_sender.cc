@@ -16,6 +16,10 @@ constexpr std::size_t kTypicalMaxFrameSize = 80;
 constexpr Duration kMaxFeedbackAge = 2500ms;
 // Frames do not move between direct paths for their delay alone more often than this.
 constexpr Duration kMinMoveInterval = 60s;
+// A link restarts its level only once another has failed for 300 ms. Until then, frames that have
+// moved to it keep to this level.
+constexpr Duration kFailoverDuration = 400ms;
+constexpr float kMaxFailoverLevel = 0.1F;
 // Hop headers announce the next packet in these units. The cadence is measured to about a tenth.
 constexpr Duration kIntervalUnit = 20ms;
 constexpr Duration kCadenceTolerance = kIntervalUnit / 10;
@@ -55,7 +59,11 @@ FrameSender::Stream& FrameSender::get_stream(CallId call) {
 }
 
 std::optional<PathSnapshot> FrameSender::find_primary(TimePoint now) const {
-  return plan_.primary ? paths_.find_snapshot(*plan_.primary, now) : std::nullopt;
+  std::optional<PathSnapshot> primary =
+      plan_.primary ? paths_.find_snapshot(*plan_.primary, now) : std::nullopt;
+  if (primary && now < failover_end_time_)
+    primary->level = std::min(primary->level, kMaxFailoverLevel);
+  return primary;
 }
 
 bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePoint now) {
@@ -100,6 +108,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
+  needs.has_failed_over = now < failover_end_time_;
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
@@ -161,6 +170,10 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   paths_.set_primary(plan_.primary);
   if (!previous || !plan_.primary || sessions_.frames.get_frames().empty()) return;
   const std::optional<PathSnapshot> path = paths_.find_snapshot(*previous, now);
+  const std::optional<PathSnapshot> next = paths_.find_snapshot(*plan_.primary, now);
+  if (plan_.needs_retransmission && path && next && next->link != path->link &&
+      next->kind != PathKind::kLocal)
+    failover_end_time_ = now + kFailoverDuration;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
   if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);
@@ -174,9 +187,15 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   if (plan_.primary != previous) handle_new_primary(previous, now);
   if (!plan_.needs_retransmission || sessions_.frames.get_frames().empty()) return;
 
+  // All devices of a failed network do this at once, so each link takes one burst at most.
+  absl::InlinedVector<LinkId, 3> used_links;
   const auto retransmit = [&](PathId id) {
-    if (const std::optional<PathSnapshot> path = paths_.find_snapshot(id, now))
-      builder_.retransmit_frames(id, predict_min_delay(*path) + expected_margin_, now);
+    const std::optional<PathSnapshot> path = paths_.find_snapshot(id, now);
+    if (!path || path->state >= PathState::kSuspect ||
+        std::ranges::count(used_links, path->link) > 0)
+      return;
+    used_links.push_back(path->link);
+    builder_.retransmit_frames(id, predict_min_delay(*path) + expected_margin_, now);
   };
   retransmit(*plan_.primary);
   std::ranges::for_each(plan_.copies, retransmit);

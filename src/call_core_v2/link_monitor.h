@@ -108,6 +108,7 @@ class LinkMonitor {
   struct Uplink {
     ServerId relay{};
     HopBaseline baseline;
+    StepDetector steps;  ///< Per relay, since a baseline that starts after a step does not show it.
     Duration min_rtt = Duration::max();
     TimePoint report_time;
   };
@@ -124,9 +125,9 @@ class LinkMonitor {
   /// within a standing queue would not show it.
   [[nodiscard]] Duration estimate_uplink_queue(const Uplink& uplink, Duration rtt,
                                                TimePoint now) const;
-  /// Takes the queue of `estimator` for a longer route if it came at once and has stayed constant.
-  /// Returns whether it did. The caller then restarts the baselines of that direction.
-  bool adopt_longer_route(LinkEstimator& estimator, TimePoint now);
+  /// Takes `delay`, which has been constant since `step_time`, for a longer route if no queue is
+  /// likely. Returns whether it did. The caller then restarts that direction's measurements.
+  bool adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now);
   void add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice, TimePoint now);
 
   const LocalLink& link_;
@@ -138,6 +139,7 @@ class LinkMonitor {
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
   /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
   Duration route_rtt_{};
+  Duration proof_queue_delay_{};   ///< Of both directions of the last proof.
   Duration min_downlink_queue_{};  ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
