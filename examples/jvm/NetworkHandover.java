@@ -99,9 +99,12 @@ public final class NetworkHandover {
         bytes.asShortBuffer().get(samples);
         session.writeSamples(samples);
         session.readSamples(samples);
-        bytes.asShortBuffer().put(samples);
-        speaker.write(bytes.array());
-        speaker.flush();
+        // After a stall, playing the backlog would delay the rest of the call.
+        if (microphone.available() < 2 * bytes.capacity()) {
+          bytes.asShortBuffer().put(samples);
+          speaker.write(bytes.array());
+          speaker.flush();
+        }
         handleEvents();
       }
     }
