@@ -25,7 +25,7 @@ include(cmake/dependencies.cmake)
 include(cmake/build_speed.cmake)
 roamlink_add_precompiled_header(roamlink_module_headers)
 
-set(directories src)
+set(directories src bindings/jvm)
 if(NOT ROAMLINK_LIBRARY_ONLY)
   list(APPEND directories apps sim)
 endif()
