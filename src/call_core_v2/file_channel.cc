@@ -128,7 +128,9 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
   // The queue may be at the peer, which the allowance of the local link does not show.
   if (option.is_congested && silence < kMaxTalkPause)
     return FileAllowance::kMinBytesPerS / path_count;
-  if (option.is_local || !allowance) return std::nullopt;
+  // A device on its own has no crowd to wait for after a move, and an outlier is no queue.
+  const bool may_be_idle = !option.is_congested && links_.get_connection_count() < kMinCrewPeerCount;
+  if (option.is_local || !allowance || may_be_idle) return std::nullopt;
   return *allowance / path_count;
 }
 
