@@ -82,6 +82,17 @@ TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
       0U);
 }
 
+TEST(CheckerTest, P1FiresIfARelayForwardsForTheOneRoundTripBeforeAProof) {
+  if ((LocalLinks::get_features() & kHopFeature) != 0) GTEST_SKIP() << "the core has flows";
+  for (const bool is_planted : {false, true}) {
+    const TestRun run(
+        {std::string("pool.forwards_without_proof=") + (is_planted ? "true" : "false"),
+         "populations.phone.links=['lte']", "links.lte.nat={port_restricted=0, symmetric=1}",
+         make_fault("a", "nat_rebind", "indexes=[1], start_s=10")});
+    EXPECT_EQ(run.summary.violations.get_count(Check::kMediaWithoutLease) > 0, is_planted);
+  }
+}
+
 TEST(CheckerTest, P1FiresIfARelayIgnoresUnansweredMediaOrHandovers) {
   EXPECT_EQ(count_takeover_violations(Check::kStrayMedia), 0U);
   if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
