@@ -129,7 +129,8 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
   if (option.is_congested && silence < kMaxTalkPause)
     return FileAllowance::kMinBytesPerS / path_count;
   // A device on its own has no crowd to wait for after a move, and an outlier is no queue.
-  const bool may_be_idle = !option.is_congested && links_.get_connection_count() < kMinCrewPeerCount;
+  const bool may_be_idle =
+      !option.is_congested && links_.get_connection_count() < kMinCrewPeerCount;
   if (option.is_local || !allowance || may_be_idle) return std::nullopt;
   return *allowance / path_count;
 }
