@@ -154,10 +154,6 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   links_.get_monitor(path->link)
       .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
                           answer->sent_count, answer->received_count, now);
-  if (path->traffic->media_time + kValidationLifetime > now) {
-    path->packet_count += answer->sent_count;
-    path->lost_packet_count += answer->sent_count - answer->received_count;
-  }
   if (report.listener) metrics_.set_peer_status(*report.listener, now);
   ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
   if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
@@ -277,15 +273,19 @@ void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<Path
     if (entry.fate != PacketLog::Fate::kArrived) continue;
     answer_time_ = now;
     Path* path = table_.find_path(entry.path);
-    if (path != nullptr && !path->is_relayed() && !entry.is_copied)
+    if (path == nullptr) continue;
+    if (path->is_relayed()) {
+      record_fate(*path, /*has_arrived=*/true, now);
+    } else if (!entry.is_copied) {
       record_direct_arrival(*path, entry, payload.timestamp, path->id == arrival_path, now);
+    }
   }
   for (PacketLog::Entry& entry : entries) {
     Path* path = table_.find_path(entry.path);
     // Feedback that says that a frame is overdue also tells of the packets after the last arrival.
     const bool is_absent = entry.fate == PacketLog::Fate::kMissing ||
                            (entry.fate == PacketLog::Fate::kUnknown && payload.is_urgent);
-    if (!is_absent || path == nullptr || path->is_relayed() ||
+    if (!is_absent || path == nullptr ||
         now - entry.send_time < metrics_.get_request_timeout(*path, now)) {
       continue;
     }
@@ -293,7 +293,8 @@ void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<Path
       entry.fate = PacketLog::Fate::kSettled;
       record_fate(*path, /*has_arrived=*/false, now);
     }
-    if (payload.is_urgent && entry.send_time >= path->unanswered.get_first_time()) {
+    if (payload.is_urgent && !path->is_relayed() &&
+        entry.send_time >= path->unanswered.get_first_time()) {
       path->mark_suspect(now);
     }
   }

@@ -3,6 +3,7 @@
 #include "call_core/local_links.h"
 #include "endpoint/local_network.h"
 #include "wire/features.h"
+#include "wire/packet_header.h"
 
 namespace roamlink::test {
 namespace {
@@ -114,6 +115,32 @@ TEST(PathRecoveryTest, MoveSendsNoBurstToSilentPeersAndAllReachTheNewLink) {
     network.run_for(110ms);
     EXPECT_EQ(alice.deliveries.size(), 5);
   }
+}
+
+TEST(PathRecoveryTest, RelayedPathCountsLossOnTheListenersDownlink) {
+  LocalNetwork network({{LinkKind::kCellular, 25ms}});
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  network.start_pool();
+  network.run_for(3s);
+  const CallId call = network.connect(alice, bob);
+  int media_count = 0;
+  network.modify_transit = [&](LocalNetwork::Transit& transit) {
+    Bytes& payload = transit.datagram.payload;
+    if (transit.receiver == &bob && is_media_packet(payload) && ++media_count % 4 == 0)
+      payload.resize(1);
+  };
+  network.talk(alice, call, 150);
+
+  const PeerStatus status = alice.core->get_peer_status("bob", network.now).value();
+  double packet_count = 0;
+  double lost_packet_count = 0;
+  for (const PathStatus& path : status.paths) {
+    packet_count += path.packet_count;
+    lost_packet_count += path.lost_packet_count;
+  }
+  ASSERT_GE(packet_count, 20);
+  EXPECT_NEAR(lost_packet_count / packet_count, 0.25, 0.1);
 }
 
 TEST(PathRecoveryTest, ListenerProbesItsLinkAgainAfterASecondInterruption) {
