@@ -16,8 +16,8 @@ namespace roamlink {
 /// The media of one connection from one link of a speaker to this relay.
 class RelayFlow {
  public:
-  RelayFlow(const LongFlowPacket& packet, FlowId id, const SymmetricKey& forwarding_key)
-      : forwarding_key(forwarding_key),
+  RelayFlow(const LongFlowPacket& packet, FlowId flow_id, const SymmetricKey& key)
+      : forwarding_key(key),
         listener(packet.listener),
         sender_serial(packet.sender_serial),
         hop(packet.hop),
