@@ -21,7 +21,7 @@ class RelayFlow {
         listener(packet.listener),
         sender_serial(packet.sender_serial),
         hop(packet.hop),
-        id(id),
+        id(flow_id),
         newest_time_(packet.get_wide_time()),
         header_time_(newest_time_) {}
 
