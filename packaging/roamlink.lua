@@ -146,6 +146,10 @@ HOP_DISSECTORS[LONG_FLOW_PACKET] = function(datagram, tree, packet)
     tree:add(fields.suspended_links, datagram:range(offset, 2))
     offset = offset + HANDOVER_SIZE
   end
+  if datagram:range(21, 1):bitfield(3, 1) == 1 then
+    tree:add(fields.binding, datagram:range(offset, 6))
+    offset = offset + 6
+  end
   local inner_size = datagram:len() - offset - RELAY_TAG_SIZE
   if inner_size == 0 then return "Probe" end
   local inner = datagram:range(offset, inner_size)

@@ -5,6 +5,7 @@
 
 #include "crypto/random_sources.h"
 #include "wire/datagram_type.h"
+#include "wire/fan_out_flows.h"
 #include "wire/packet_header.h"
 #include "wire/relay_messages.h"
 #include "wire/tunnel_messages.h"
@@ -112,10 +113,16 @@ std::vector<RelayedPacket> list_fan_out_copies(const Datagram& datagram) {
   const auto* request = message ? std::get_if<FanOutRequest>(&*message) : nullptr;
   if (request == nullptr) return {};
   std::vector<RelayedPacket> copies;
-  for (const FanOutEntry& entry : decode_fan_out_entries(*request).value_or(FanOutEntries())) {
-    copies.push_back({get_packet_key(entry.packet.trailer), datagram.origin});
-    inspect_shared_packet(entry.packet.header, copies.back().origin);
+  const auto add_copy = [&](const SharedPacket& packet) {
+    copies.push_back({get_packet_key(packet.trailer), datagram.origin});
+    inspect_shared_packet(packet.header, copies.back().origin);
+  };
+  if (request->has_flows) {
+    for (const FanOutFlow& entry : decode_fan_out_flows(*request)) add_copy(entry.packet);
+    return copies;
   }
+  for (const FanOutEntry& entry : decode_fan_out_entries(*request).value_or(FanOutEntries()))
+    add_copy(entry.packet);
   return copies;
 }
 

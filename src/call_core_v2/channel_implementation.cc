@@ -96,10 +96,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   if (payload->refuses_frame_packets) builder_.set_allows_frame_packets(false);
   const std::optional<PathId> reverse_path =
       packet.header.is_frame_packet ? std::nullopt : paths_.handle_payload(packet, *payload, now);
-  if (payload->feedback) {
-    sender_.handle_feedback(*payload, now);
-    builder_.handle_feedback(*payload, now);
-  }
+  if (payload->feedback) sender_.handle_feedback(*payload, now);
   receiver_.handle_payload(packet, *payload, *send_time, reverse_path, now);
   if (reverse_path && !context_.input_clock.is_request_expired())
     reply_to_payload(*payload, packet.relay, *reverse_path, now);
@@ -270,7 +267,6 @@ bool Channel::Implementation::needs_review(TimePoint now) const {
   if (receiver_.needs_check() && !liveness_.has_check()) return true;
   return submit_time_ > review_time_ &&
          (now - review_time_ >= kReviewInterval || !liveness_.has_confirmed_path() ||
-          links_.get_group_sender().has_failure_since(review_time_) ||
           link_signature_ != compute_signature(links_.get_snapshots()));
 }
 

@@ -191,12 +191,8 @@ void FrameReceiver::mark_feedback(std::optional<PathId> path, TimePoint now) {
 void FrameReceiver::report_overdue_frame(TimePoint now) {
   state_ = State::kOverdue;
   state_timeout_ = now + kMaxFailoverDuration;
-  if (is_frame_relayed_) {
-    // Flow reports tell the speaker of a failed relay, but a group's shared packets have none.
-    const auto is_of_group = [](const CallState& call) { return call.member != nullptr; };
-    if (std::ranges::any_of(calls_.get_calls(), is_of_group)) mark_feedback(std::nullopt, now);
-    return;
-  }
+  // Flow reports tell the speaker of a failed relay.
+  if (is_frame_relayed_) return;
   if (links_.find_snapshot(frame_link_) != nullptr)
     links_.get_monitor(frame_link_).record_overdue_frame(now);
   mapping_time_ = now + kMappingCheckDelay;

@@ -6,6 +6,7 @@
 #include "call_core/ip_overhead.h"
 #include "call_core_v2/link_table.h"
 #include "crypto/shared_packet_protection.h"
+#include "wire/fan_out_flows.h"
 
 namespace roamlink::v2 {
 namespace {
@@ -15,13 +16,11 @@ namespace {
 constexpr std::size_t kSmallContentSize = 576 - kIpv6UdpHeaderSize - kMaxFanOutHeaderSize;
 // With its headers, a request is no larger than the largest realtime packet.
 constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
-constexpr std::size_t kMaxEntrySize = 17 + kMaxTrailerSize;
+constexpr std::size_t kMaxEntrySize = kFanOutFlowFieldsSize + kMaxFanOutFlowSize;
 
-// Their entries have 144 bytes, and the rest of a request with one frame has 140.
+// Their entries have 168 bytes, and the rest of a request with one frame has 153.
 constexpr std::size_t kManyListenerCount = 6;
 constexpr Duration kCountLifetime = 1s;
-// More than the servers of one site differ by.
-constexpr Duration kMaxDetour = 15ms;
 
 }  // namespace
 
@@ -70,112 +69,67 @@ ByteView GroupSender::seal_packet(const MemberCall& member, const RealtimePayloa
   return writer.get_written();
 }
 
-RelayProber& GroupSender::get_prober(LinkId link) {
-  return probers_.try_emplace(link, context_, links_, link).first->second;
+FanOutRouter& GroupSender::get_router(LinkId link) {
+  return routers_.try_emplace(link, context_, links_, link).first->second;
 }
 
-std::optional<ServerId> GroupSender::select_relay(LinkId link, ServerId listener_relay,
-                                                  TimePoint now) {
-  const std::optional<ServerId> copying_relay = get_prober(link).select_copying_relay(now);
-  if (!copying_relay) return std::nullopt;
-  const LinkMonitor& monitor = links_.get_monitor(link);
-  const Duration detour =
-      monitor.get_base_rtt(*copying_relay) - monitor.get_base_rtt(listener_relay);
-  return detour > kMaxDetour ? listener_relay : *copying_relay;
-}
-
-void GroupSender::add_packet(ByteView packet, const Destination& destination, TimePoint now) {
-  probers_.at(destination.link).record_use(destination.relay, now);
-  const SharedPacket parts = decode_shared_packet(packet).value();
+void GroupSender::add_packet(LongFlowPacket flow, FanOutRoute route, bool is_primary,
+                             TimePoint now) {
+  const SharedPacket packet = decode_shared_packet(flow.packet).value();
+  flow.set_wide_time(make_wide_hop_time(now));
+  flow.report_binding = make_binding_id(context_.own_id, flow.sender_link);
   std::array<std::uint8_t, kMaxEntrySize> buffer{};
   ByteWriter writer(buffer);
-  // The listener's relay selects the links, whichever the binding id names.
-  encode_fan_out_entry({destination.relay, make_binding_id(destination.listener, LinkId{}),
-                        destination.needs_recent_proof, parts},
-                       writer);
-  const ByteView entry = writer.get_written();
-  const std::size_t max_size =
-      parts.body.size() + entry.size() <= kSmallContentSize ? kSmallContentSize : kMaxContentSize;
+  encode_fan_out_flow_fields(flow, writer);
+  const ByteView fields = writer.get_written();
+  encode_fan_out_flow({route.listener_relay, flow, packet}, writer);
+  const ByteView entry = writer.get_written().subspan(fields.size());
+  const std::size_t max_size = packet.body.size() + writer.get_size() <= kSmallContentSize
+                                   ? kSmallContentSize
+                                   : kMaxContentSize;
+  const std::pair listener(route.listener_relay, flow.listener);
   auto request = std::ranges::find_if(requests_, [&](const Request& each) {
-    return each.link == destination.link && each.relay == destination.first_relay &&
-           std::ranges::equal(each.body, parts.body) &&
+    return each.relay == route.first_relay && std::ranges::equal(each.body, packet.body) &&
+           std::ranges::equal(ByteView(each.entries).first(fields.size()), fields) &&
            each.body.size() + each.entries.size() + entry.size() <= max_size &&
-           std::ranges::count(each.listeners, destination.listener) == 0;
+           std::ranges::count(each.listeners, listener) == 0;
   });
   if (request == requests_.end()) {
-    request = requests_.insert(request, {destination.link,
-                                         destination.first_relay,
-                                         destination.relay,
-                                         {parts.body.begin(), parts.body.end()}});
+    request = requests_.insert(request, {flow.sender_link,
+                                         route.first_relay,
+                                         {packet.body.begin(), packet.body.end()},
+                                         {fields.begin(), fields.end()}});
   }
   request->entries.insert(request->entries.end(), entry.begin(), entry.end());
-  if (request->common_relay != destination.relay) request->common_relay.reset();
-  request->listeners.push_back(destination.listener);
-  if (destination.avoids_copying_relay) ++request->avoiding_count;
-  request->has_primary |= destination.is_primary;
-}
-
-void GroupSender::request_probe(LinkId link, ServerId relay) {
-  if (const auto entry = probers_.find(link); entry != probers_.end())
-    entry->second.request_probe(relay);
-}
-
-bool GroupSender::reserve_probe(TimePoint now) {
-  if (!is_request_due(kPrimaryRequestInterval, now - listener_probe_time_)) return false;
-  listener_probe_time_ = now;
-  return true;
-}
-
-PathState GroupSender::get_relay_state(LinkId link, ServerId relay, TimePoint now) const {
-  const auto entry = probers_.find(link);
-  return entry == probers_.end() ? PathState::kUnvalidated : entry->second.get_state(relay, now);
+  request->listeners.push_back(listener);
+  request->has_primary |= is_primary;
 }
 
 bool GroupSender::has_many_listeners() const { return listener_count_ >= kManyListenerCount; }
 
-bool GroupSender::has_failure_since(TimePoint time) const {
-  return std::ranges::any_of(
-      probers_, [time](const auto& entry) { return entry.second.get_failure_time() >= time; });
-}
-
 void GroupSender::remove_link(LinkId link) {
-  probers_.erase(link);
+  routers_.erase(link);
   std::erase_if(requests_, [link](const Request& request) { return request.link == link; });
 }
 
-void GroupSender::check_relays(LinkId link, RelayProber& prober, TimePoint now) {
-  if (prober.advance(now)) {
-    // A link is suspect only if another one receives.
-    for (const LinkSnapshot& other : links_.get_snapshots()) {
-      if (other.id == link || other.role > LinkRole::kStandby) continue;
-      RelayProber& other_prober = get_prober(other.id);
-      if (const std::optional<ServerId> home = other_prober.select_copying_relay(now)) {
-        other_prober.request_probe(*home);
-        other_prober.send_probes(/*is_primary=*/false, now);
-      }
-    }
-  }
+void GroupSender::measure_link(LinkId link, FanOutRouter& router, TimePoint now) {
   std::size_t listener_count = 0;
-  std::size_t avoiding_count = 0;
-  bool is_primary = false;
+  bool is_used = false;
   for (const Request& request : requests_) {
-    if (request.link != link) continue;
-    listener_count += request.listeners.size();
-    avoiding_count += request.avoiding_count;
-    is_primary |= request.has_primary;
+    is_used |= request.link == link;
+    if (request.link == link && request.has_primary) listener_count += request.listeners.size();
   }
-  if (listener_count == 0) return;
-  if (listener_count >= listener_count_ || now - count_time_ > kCountLifetime) {
+  if (listener_count >= listener_count_ ||
+      (listener_count > 0 && now - count_time_ > kCountLifetime)) {
     listener_count_ = listener_count;
     count_time_ = now;
   }
-  prober.send_probes(is_primary, now);
-  if (avoiding_count > 1 && 2 * avoiding_count > listener_count) prober.reject_copying_relay(now);
+  if (is_used) router.send_probe(/*is_primary=*/listener_count > 0, now);
 }
 
 void GroupSender::flush_packets(TimePoint now) {
   // The probes go first, so that the time for which a request occupies the link is no queue.
-  for (auto& [link, prober] : probers_) check_relays(link, prober, now);
+  for (auto& [link, router] : routers_) measure_link(link, router, now);
   std::ranges::stable_partition(requests_, &Request::has_primary);
   for (const Request& request : requests_) send_request(request);
   requests_.clear();
@@ -186,19 +140,13 @@ void GroupSender::send_request(const Request& request) {
   if (sequence_ == 0) stream_ = generate_random<std::uint16_t>(context_.random);
   context_.directory.send_fan_out(request.link,
                                   {.shard_byte = static_cast<std::uint8_t>(context_.own_id),
-                                   .relay = request.common_relay.value_or(request.relay),
+                                   .relay = request.relay,
                                    .stream = stream_,
                                    .sequence = sequence_,
                                    .body = request.body,
-                                   .entries = request.entries});
+                                   .entries = request.entries,
+                                   .has_flows = true});
   sequence_ = (sequence_ + 1) % (1U << kFanOutSequenceBits);
-}
-
-TimePoint GroupSender::get_next_timeout() const {
-  TimePoint timeout = requests_.empty() ? kNever : kDistantPast;
-  for (const auto& [link, prober] : probers_)
-    timeout = std::min(timeout, prober.get_next_timeout());
-  return timeout;
 }
 
 }  // namespace roamlink::v2

@@ -30,11 +30,12 @@ class HopTable {
 
   void close_hop(HopId id) { hops_.erase(id); }
 
-  /// Returns null unless the flow `id` is open, and leads from `link` to `relay`.
-  [[nodiscard]] FlowObserver* find_observer(HopId id, LinkId link, ServerId relay) const {
+  /// Returns null unless the flow `id` is open, and leads from `link` to `relay`, if that is set.
+  [[nodiscard]] FlowObserver* find_observer(HopId id, LinkId link,
+                                            std::optional<ServerId> relay) const {
     const auto hop = hops_.find(id);
     const bool matches =
-        hop != hops_.end() && hop->second.link == link && hop->second.relay == relay;
+        hop != hops_.end() && hop->second.link == link && (!relay || hop->second.relay == relay);
     return matches ? hop->second.observer : nullptr;
   }
 

@@ -83,7 +83,12 @@ void LinkTable::handle_flow_report(LinkId link, ServerId relay, ByteView datagra
   const SymmetricKey* key = context_.directory.find_forwarding_key();
   const std::optional<FlowReport> report =
       key != nullptr ? open_flow_report(datagram, *key, now) : std::nullopt;
-  FlowObserver* observer = report ? hops_.find_observer(report->hop, link, relay) : nullptr;
+  // A home passes on the reports of the relays to which it has copied a fan-out request.
+  const bool is_home =
+      std::ranges::count(find_link(link)->candidates.bindings, relay, &RelayBinding::server) > 0;
+  FlowObserver* observer =
+      report ? hops_.find_observer(report->hop, link, is_home ? std::nullopt : std::optional(relay))
+             : nullptr;
   if (observer == nullptr) return;
   record_reception(link, now);
   failures_.record_answer(relay);

@@ -66,7 +66,8 @@ class LinkTable {
   /// Withdraws `source` from the egress of every link.
   void remove_source(PacketSource& source);
 
-  /// Reports count only if they come from `relay` on `link`. Returns nothing if all ids are in use.
+  /// Reports count only if they come on `link`, from `relay` or from a home of this device.
+  /// Returns nothing if all ids are in use.
   [[nodiscard]] std::optional<HopId> open_hop(LinkId link, ServerId relay, FlowObserver& observer) {
     return hops_.open_hop(link, relay, observer);
   }

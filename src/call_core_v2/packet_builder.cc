@@ -10,11 +10,6 @@
 namespace roamlink::v2 {
 namespace {
 
-// A hop between relays is not measured, so it needs the listener's margin and 25 ms for itself.
-constexpr Duration kMinHopSlack = 40ms;
-// Of a group's listener, while its path shows no sign of a failure.
-constexpr Duration kMaxProbeInterval = 10s;
-
 constexpr std::uint8_t get_bit(DueField field) { return 1U << to_underlying(field); }
 
 TrafficClass classify_control(const RealtimePayload& payload) {
@@ -247,6 +242,20 @@ std::optional<Transmit> PacketBuilder::build_forward_request(const PathSnapshot&
   return Transmit{*route, request.traffic_class, datagram};
 }
 
+LongFlowPacket PacketBuilder::make_long_packet(const PathSnapshot& path, const Media& media,
+                                               const FlowHeader& header) const {
+  return {.listener = peer_,
+          .sender_serial = context_.directory.get_serial(),
+          .hop = header.hop,
+          .fields = media.fields,
+          .traffic_class = media.traffic_class,
+          .sender_link = path.link,
+          .file_link = media.file_link,
+          .options = media.options,
+          .handover = header.handover,
+          .packet = media.packet};
+}
+
 std::optional<Transmit> PacketBuilder::build_media_packet(const PathSnapshot& path,
                                                           const Media& media,
                                                           DatagramBuffer& buffer, TimePoint now) {
@@ -258,20 +267,11 @@ std::optional<Transmit> PacketBuilder::build_media_packet(const PathSnapshot& pa
     if (!header) return std::nullopt;
     const SymmetricKey& key = *context_.directory.find_forwarding_key();
     const std::optional<PacketHeader> inner = decode_packet_header(media.packet);
-    datagram = header->flow && inner && inner->is_frame_packet
-                   ? seal_short_flow_packet(peer_, *header->flow, media.fields, media.packet, key,
-                                            buffer, now)
-                   : seal_long_flow_packet({.listener = peer_,
-                                            .sender_serial = context_.directory.get_serial(),
-                                            .hop = header->hop,
-                                            .fields = media.fields,
-                                            .traffic_class = media.traffic_class,
-                                            .sender_link = path.link,
-                                            .file_link = media.file_link,
-                                            .options = media.options,
-                                            .handover = header->handover,
-                                            .packet = media.packet},
-                                           key, buffer, now);
+    datagram =
+        header->flow && inner && inner->is_frame_packet
+            ? seal_short_flow_packet(peer_, *header->flow, media.fields, media.packet, key, buffer,
+                                     now)
+            : seal_long_flow_packet(make_long_packet(path, media, *header), key, buffer, now);
   }
   if (datagram.empty()) return std::nullopt;
   paths_.record_packet(path.id, media.realtime_number, !media.packet.empty(),
@@ -351,8 +351,6 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallb
   if (!call.is_accepted) announce_call(payload, path, now);
   provider_.stamp_payload(path.link, payload, now);
   if (takes_fan_out(call, path)) {
-    if (!fan_out_) fan_out_ = std::make_unique<FanOutRoute>();
-    payload.requests_feedback = fan_out_->request_feedback(path, now);
     const ByteView packet =
         links_.get_group_sender().seal_packet(*call.member, payload, protector_, buffer);
     if (!packet.empty()) return packet;
@@ -404,65 +402,33 @@ bool PacketBuilder::send_voice_packet(VoicePacket& packet, const PathSnapshot& p
     media.packet = packet.relayed_bytes;
     media.realtime_number = packet.relayed_number;
   }
-  const bool is_shared = takes_fan_out(*call, path) && decode_shared_packet(media.packet) &&
-                         send_shared_packet(path, media, *call, is_primary, now);
-  if (!is_shared && !send_media(path, media, now)) return false;
+  const bool is_shared = takes_fan_out(*call, path) && decode_shared_packet(media.packet);
+  if (!(is_shared ? send_shared_packet(path, media, *call, is_primary, now)
+                  : send_media(path, media, now)))
+    return false;
   packet.paths.push_back(path.id);
   return true;
 }
 
 bool PacketBuilder::takes_fan_out(const CallState& call, const PathSnapshot& path) const {
-  // A fan-out request cannot ask for the long timeout, and gateways do not forward it.
+  // Gateways do not forward a fan-out request.
   return call.member && call.member->prefers_fan_out && call.member->cipher &&
-         path.kind == PathKind::kRelayed && !is_virtual_link(path.link) &&
-         path.base_delay < kUnansweredMediaLimit / 2;
+         path.kind == PathKind::kRelayed && !is_virtual_link(path.link);
 }
 
 bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& media,
                                        const CallState& call, bool is_primary, TimePoint now) {
   GroupSender& group = links_.get_group_sender();
-  const ServerId relay = std::get<ServerId>(path.far_end);
-  const std::optional<ServerId> copying_relay = group.select_relay(path.link, relay, now);
-  if (!copying_relay) return false;
-  const std::optional<bool> needs_recent_proof =
-      paths_.record_shared_packet(path.id, media.realtime_number.value(), now);
-  if (!needs_recent_proof) return false;
-  fan_out_->advance(now);
-  const bool is_avoided = fan_out_->avoids_hop(*copying_relay, relay, now);
-  const bool lacks_slack = call.entry.options.deadline - path.base_delay < kMinHopSlack;
-  // A request per relay would cause a queue on a contended link, or lengthen one.
   const ServerId first_relay =
-      is_avoided || (lacks_slack && !path.is_congested && !path.is_contended) ? relay
-                                                                              : *copying_relay;
-  if (is_primary) {
-    fan_out_->record_packet(path, first_relay, now);
-    // A flow's handover names the links that are unanswered, and spares the others.
-    if (*needs_recent_proof && fan_out_->is_starting(now)) return false;
-    // Only a flow's report shows that the relay can deliver, and ends a handover. The probe leaves
-    // before the request, behind which it would seem to meet a queue.
-    const Duration interval = *needs_recent_proof ? kMaxRequestInterval : kMaxProbeInterval;
-    if (fan_out_->needs_probe(interval, now) && group.reserve_probe(now)) {
-      fan_out_->record_probe(now);
-      DatagramBuffer buffer;
-      if (const auto probe = build_media_packet(
-              path, {.traffic_class = TrafficClass::kCheck, .fields = {.requests_report = true}},
-              buffer, now))
-        links_.get_egress(path.link).send_datagram(*probe, Priority::kRecovery, now);
-    }
-  }
-  group.add_packet(
-      media.packet,
-      {path.link, peer_, relay, first_relay, *needs_recent_proof, is_primary, is_avoided}, now);
+      group.get_router(path.link).select_first_relay(path, call.entry.options.deadline, now);
+  const std::optional<FlowHeader> header =
+      paths_.prepare_flow(path.id, media.options, now, first_relay);
+  if (!header) return false;
+  group.add_packet(make_long_packet(path, media, *header),
+                   {first_relay, std::get<ServerId>(path.far_end)}, is_primary, now);
+  paths_.record_packet(path.id, media.realtime_number, /*has_media=*/true,
+                       media.fields.requests_report, now);
   return true;
-}
-
-void PacketBuilder::handle_feedback(const RealtimePayload& payload, TimePoint now) {
-  if (!fan_out_) return;
-  const std::optional<PathId> id = fan_out_->handle_feedback(payload, now);
-  const std::optional<PathSnapshot> path = id ? paths_.find_snapshot(*id, now) : std::nullopt;
-  if (!path) return;
-  links_.get_group_sender().request_probe(path->link, std::get<ServerId>(path->far_end));
-  paths_.record_timeout(path->id, now);
 }
 
 bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,

@@ -2,10 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <memory>
 #include <vector>
 
-#include "call_core_v2/fan_out_route.h"
 #include "call_core_v2/path_set.h"
 
 namespace roamlink::v2 {
@@ -80,8 +78,6 @@ class PacketBuilder final : public PacketSource {
   /// Sends the kept packets that can arrive within `delay`, unless they were sent on `path`. Their
   /// frames must still be in `Sessions::frames`.
   void retransmit_frames(PathId path, Duration delay, TimePoint now);
-  /// Precondition: `payload` has feedback.
-  void handle_feedback(const RealtimePayload& payload, TimePoint now);
   void drop_expired_packets(TimePoint now);
   void set_allows_frame_packets(bool is_allowed) { allows_frame_packets_ = is_allowed; }
 
@@ -147,6 +143,8 @@ class PacketBuilder final : public PacketSource {
   [[nodiscard]] std::optional<Transmit> build_forward_request(const PathSnapshot& path,
                                                               ForwardRequest request,
                                                               DatagramBuffer& buffer) const;
+  [[nodiscard]] LongFlowPacket make_long_packet(const PathSnapshot& path, const Media& media,
+                                                const FlowHeader& header) const;
   /// Records the packet, and adds the hop header if `path` is relayed.
   [[nodiscard]] std::optional<Transmit> build_media_packet(const PathSnapshot& path,
                                                            const Media& media,
@@ -165,7 +163,7 @@ class PacketBuilder final : public PacketSource {
                          TimePoint now);
   /// Returns whether a packet of `call` for the relayed `path` can go in a fan-out request.
   [[nodiscard]] bool takes_fan_out(const CallState& call, const PathSnapshot& path) const;
-  /// Returns false if the link has no copying relay.
+  /// As `send_media`, but the flow packet joins a fan-out request.
   bool send_shared_packet(const PathSnapshot& path, const Media& media, const CallState& call,
                           bool is_primary, TimePoint now);
   bool send_media(const PathSnapshot& path, const Media& media, TimePoint now);
@@ -181,7 +179,6 @@ class PacketBuilder final : public PacketSource {
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
   std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
-  std::unique_ptr<FanOutRoute> fan_out_;    ///< Null until the first shared packet.
   bool allows_frame_packets_ = false;
 };
 

@@ -7,6 +7,7 @@
 
 #include "call_core/pair_rules.h"
 #include "call_core_v2/direct_meter.h"
+#include "call_core_v2/fan_out_router.h"
 #include "call_core_v2/path_types.h"
 #include "call_core_v2/relay_flow.h"
 #include "call_core_v2/unanswered_media.h"
@@ -92,6 +93,12 @@ struct Path {
   }
   [[nodiscard]] bool has_lease(TimePoint now) const {
     return is_relayed() || now < lease_time + kLeaseDuration;
+  }
+  /// Returns the route of the oldest unanswered request for a report, if that was in a fan-out.
+  [[nodiscard]] std::optional<FanOutRoute> find_unanswered_fan_out() const {
+    const std::optional<ServerId> first_relay =
+        traffic && traffic->flow ? traffic->flow->find_unanswered_fan_out_relay() : std::nullopt;
+    return first_relay ? std::optional(FanOutRoute{*first_relay, get_relay()}) : std::nullopt;
   }
   /// Returns whether this direct path has itself carried some of `unanswered`.
   [[nodiscard]] bool has_unanswered_media() const {

@@ -112,11 +112,6 @@ bool PathMetrics::is_link_congested(LinkId link) const {
 }
 
 PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
-  if (path.is_relayed()) {
-    const PathState probed_state =
-        links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now);
-    if (probed_state >= PathState::kSuspect) return std::max(probed_state, path.state);
-  }
   if (path.is_in_doubt()) return path.state;
   // A link is down if no relay answers on it, which says nothing about a path with a lease.
   const LinkSnapshot* link = links_.find_snapshot(path.link);
@@ -308,6 +303,10 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
 }
 
 Duration PathMetrics::get_request_timeout(const Path& path, TimePoint now) const {
+  if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out()) {
+    return links_.get_group_sender().get_router(path.link).get_base_rtt(*route) +
+           links_.get_answer_delay(path.link);
+  }
   if (path.is_relayed()) return links_.get_report_timeout(path.link, path.get_relay());
   // Only the latest RTT shows a queue on the way back from the peer.
   const LinkLimit limit = get_path_limit(path, now);

@@ -151,9 +151,15 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   RelayFlow& flow = *path->traffic->flow;
   const std::optional<RelayFlow::Answer> answer = flow.handle_report(report, now);
   if (!answer) return;
-  links_.get_monitor(path->link)
-      .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
-                          answer->sent_count, answer->received_count, now);
+  if (answer->fan_out_relay) {
+    links_.get_group_sender()
+        .get_router(path->link)
+        .record_report({*answer->fan_out_relay, path->get_relay()}, answer->send_time, now);
+  } else {
+    links_.get_monitor(path->link)
+        .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
+                            answer->sent_count, answer->received_count, now);
+  }
   if (report.listener) metrics_.set_peer_status(*report.listener, now);
   ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
   if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
@@ -331,7 +337,8 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   return is_request_due(interval, now - path->traffic->request_time);
 }
 
-std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, TimePoint now) {
+std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, TimePoint now,
+                                                std::optional<ServerId> fan_out_relay) {
   Path* path = table_.find_path(id);
   if (path == nullptr || !path->is_relayed()) return std::nullopt;
   if (!path->traffic) {
@@ -349,7 +356,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const std::optional<Handover> handover = ledger_.make_handover(
       path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(),
       now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
-  path->traffic->next_packet = {.options = options, .is_complete = !is_deferred};
+  path->traffic->next_packet = {
+      .options = options, .is_complete = !is_deferred, .fan_out_relay = fan_out_relay};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
 }
 
@@ -431,25 +439,6 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   owner_.request_advance();
 }
 
-std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t number, TimePoint now) {
-  if (!prepare_flow(id, {}, now)) return std::nullopt;
-  Path& path = *table_.find_path(id);
-  // The relay keeps a handover only for its flow, to which a shared packet does not belong. It
-  // would hold a shared packet for a proof, so the flow carries the frames until the peer answers.
-  if (ledger_.make_handover(path.get_relay(), now - kUnansweredMediaLimit, now))
-    return std::nullopt;
-  const bool has_handover = ledger_.make_handover(path.get_relay(), kDistantPast, now).has_value();
-  path.traffic->send_time = now;
-  packets_.record_packet(number, id, now);
-  record_media(path, /*is_voice=*/true, now);
-  if (path.state < PathState::kUsable &&
-      links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now) ==
-          PathState::kUsable) {
-    path.mark_usable(now);
-  }
-  return has_handover;
-}
-
 std::optional<TimePoint> PathSet::find_send_time(std::uint64_t realtime_number) const {
   return packets_.find_send_time(realtime_number);
 }
@@ -483,6 +472,8 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
     path.mark_suspect(now);
     if (path.is_relayed())
       links_.get_monitor(path.link).record_timeout(path.traffic->flow->get_unanswered_time());
+    if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out())
+      links_.get_group_sender().get_router(path.link).record_timeout(*route, now);
   }
   if (path.state == PathState::kSuspect && path.kind == PathKind::kDirect &&
       path.has_unanswered_media() && has_passed(path.suspect_time + kPeerOverdueAge))

@@ -85,19 +85,17 @@ class PathSet final : public FlowObserver {
   /// Returns whether the next media on the path `id` must request a flow report or, if direct,
   /// feedback.
   [[nodiscard]] bool needs_report(PathId id, bool is_primary, TimePoint now) const;
-  /// Opens the flow of a relayed path if needed. Returns nothing if that fails.
-  [[nodiscard]] std::optional<FlowHeader> prepare_flow(PathId id, FlowOptions options,
-                                                       TimePoint now);
+  /// Opens the flow of a relayed path if needed. Returns nothing if that fails. `fan_out_relay` is
+  /// set if the packet goes to that relay in a fan-out request.
+  [[nodiscard]] std::optional<FlowHeader> prepare_flow(
+      PathId id, FlowOptions options, TimePoint now,
+      std::optional<ServerId> fan_out_relay = std::nullopt);
   /// The caller must send the token on the path `id` and nowhere else.
   [[nodiscard]] ChallengeToken create_challenge(PathId id, TimePoint now);
   /// Call for every flow packet, probes included, and for every packet on a direct path.
   /// A flow packet's hop time must be that of `now`.
   void record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
                      bool requests_report, TimePoint now);
-  /// In place of `prepare_flow` and `record_packet`, for a packet in a fan-out request. Returns
-  /// whether it needs a recent proof, which is the fan-out's handover; or nothing if that fails.
-  [[nodiscard]] std::optional<bool> record_shared_packet(PathId id, std::uint64_t number,
-                                                         TimePoint now);
   /// Returns the send time of a logged realtime packet, for `PeerClock::record_outbound`.
   [[nodiscard]] std::optional<TimePoint> find_send_time(std::uint64_t realtime_number) const;
   /// Valid after `advance`. A check stays due until its packet is recorded or its challenge

@@ -61,10 +61,6 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
   const PathMetrics& metrics = situation.metrics;
   const TimePoint request_time =
       std::max(path.check_time, path.traffic ? path.traffic->request_time : kDistantPast);
-  // The probes of a group have shown the failure already, for all listeners.
-  if (path.state != PathState::kFailed &&
-      metrics.get_state(path, situation.now) == PathState::kFailed)
-    return kNever;
   if (path.is_in_doubt()) return get_retry_time(path, request_time, situation);
   if (situation.search_time != kNever && request_time < situation.doubt_time &&
       metrics.is_link_up(path.link)) {

@@ -36,7 +36,7 @@ std::optional<RelayFlow::Answer> RelayFlow::handle_report(const FlowReport& repo
       std::find_if(first, end, [](const auto& logged) { return logged.packet.requests_report; });
   const auto echoed = request == end ? first : request;
 
-  Answer answer{echoed->send_time};
+  Answer answer{.send_time = echoed->send_time, .fan_out_relay = echoed->packet.fan_out_relay};
   if (now - report_time_ < kLifetime) {  // Otherwise the relay may have restarted its count.
     answer.sent_count = echoed->number - answered_number_;
     const auto lost_count =
@@ -66,6 +66,12 @@ std::optional<RelayFlow::Answer> RelayFlow::handle_report(const FlowReport& repo
     if (logged.packet.has_media && logged.packet.options != answered_options_) id_.reset();
   }
   return answer;
+}
+
+std::optional<ServerId> RelayFlow::find_unanswered_fan_out_relay() const {
+  const auto request = std::ranges::find_if(
+      packets_, [](const LoggedPacket& logged) { return logged.packet.requests_report; });
+  return request == packets_.end() ? std::nullopt : request->packet.fan_out_relay;
 }
 
 std::optional<FlowId> RelayFlow::find_id(const FlowOptions& options, TimePoint now) const {

@@ -31,12 +31,14 @@ class RelayFlow {
     bool is_complete = false;  ///< It has a handover, or needed none.
     bool has_media = false;
     bool requests_report = false;
+    std::optional<ServerId> fan_out_relay;  ///< The relay that got it in a fan-out request.
   };
   /// What a report says of the packets up to its echo.
   struct Answer {
     TimePoint send_time;
     std::size_t sent_count = 0;  ///< Since the previous report's echo.
     std::size_t received_count = 0;
+    std::optional<ServerId> fan_out_relay;  ///< Of the echoed packet.
   };
 
   explicit RelayFlow(HopId hop) : hop_(hop) {}
@@ -54,6 +56,8 @@ class RelayFlow {
   [[nodiscard]] TimePoint get_echo_time() const { return echo_time_; }
   /// Returns when the oldest request was sent that no report has followed, or `kNever`.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
+  /// Returns the `fan_out_relay` of that request.
+  [[nodiscard]] std::optional<ServerId> find_unanswered_fan_out_relay() const;
 
  private:
   struct LoggedPacket {

@@ -68,8 +68,7 @@ SymmetricKey derive_hop_key(const SymmetricKey& route_table_key) {
 
 ByteView seal_long_flow_packet(LongFlowPacket packet, const SymmetricKey& forwarding_key,
                                DatagramBuffer& buffer, TimePoint now) {
-  packet.fields.time = make_hop_time(now);
-  packet.time_wrap_count = to_underlying(make_wide_hop_time(now)) >> 8 * sizeof(HopTime);
+  packet.set_wide_time(make_wide_hop_time(now));
   ByteWriter writer(buffer);
   encode_hop_request(packet, writer);
   return append_relay_tag(forwarding_key, writer);

@@ -38,7 +38,8 @@ void RelayServer::handle_request(const LongFlowPacket& packet, const Input& inpu
        packet.traffic_class,
        {packet.fields.interval, packet.options, packet.file_link, flow->get_handover()},
        input.arrival_time},
-      /*reports_flow_id=*/header && header->space == PacketSpace::kRealtime, input);
+      /*reports_flow_id=*/header && header->space == PacketSpace::kRealtime && !header->is_shared,
+      packet.report_binding, input);
 }
 
 void RelayServer::handle_request(const ShortFlowPacket& packet, const Input& input) {
@@ -70,7 +71,7 @@ void RelayServer::handle_request(const ShortFlowPacket& packet, const Input& inp
                        TrafficClass::kVoice,
                        {packet.fields.interval, flow->get_options(), {}, flow->get_handover()},
                        input.arrival_time},
-                      /*reports_flow_id=*/false, input);
+                      /*reports_flow_id=*/false, /*report_binding=*/std::nullopt, input);
 }
 
 bool RelayServer::accept_flow_packet(const RelayFlow& flow, WideHopTime time, const Input& input) {
@@ -88,7 +89,7 @@ bool RelayServer::accept_flow_packet(const RelayFlow& flow, WideHopTime time, co
 
 void RelayServer::forward_flow_packet(RelayFlow& flow, const HopFields& fields, WideHopTime time,
                                       const Downlink::Packet& packet, bool reports_flow_id,
-                                      const Input& input) {
+                                      std::optional<BindingId> report_binding, const Input& input) {
   const TimePoint now = input.now;
   ++stats_.flow_packet_count;
   FlowReport report = flow.record_packet(time, now);
@@ -106,10 +107,15 @@ void RelayServer::forward_flow_packet(RelayFlow& flow, const HopFields& fields, 
   if (reports_flow_id) report.flow = flow.id;
   flow.record_report(report, now);
   ++stats_.flow_report_count;
-  // It is smaller than any flow packet, so the source address needs no proof.
-  enqueue_datagram(flow.sender_serial,
-                   {input.flow, TrafficClass::kFeedback,
-                    seal_flow_report(report, time, flow.forwarding_key, buffer_)},
+  ByteView reply = seal_flow_report(report, time, flow.forwarding_key, buffer_);
+  DatagramBuffer buffer;
+  if (report_binding) {
+    reply = seal_relay_message(
+        ForwardRequest{TrafficClass::kFeedback, *report_binding, flow.sender_serial, reply},
+        flow.forwarding_key, buffer);
+  }
+  // It is smaller than the flow packet, so the source address needs no proof.
+  enqueue_datagram(flow.sender_serial, {input.flow, TrafficClass::kFeedback, reply},
                    input.arrival_time, input.arrival_time + SendQueue::kMaxMediaAge);
 }
 

@@ -91,7 +91,7 @@ class RelayServer final : private Downlink::Output {
   /// Forwards or holds `packet`, and sends the report that is due.
   void forward_flow_packet(RelayFlow& flow, const HopFields& fields, WideHopTime time,
                            const Downlink::Packet& packet, bool reports_flow_id,
-                           const Input& input);
+                           std::optional<BindingId> report_binding, const Input& input);
   Downlink& open_downlink(DeviceId listener, const Downlink::Context& context);
   /// Returns false if the packet must wait for a proof or a report.
   bool forward_to_downlink(DeviceId listener, const Downlink::Packet& packet, TimePoint now);
@@ -102,6 +102,12 @@ class RelayServer final : private Downlink::Output {
                    const HopTrailer& trailer, TimePoint expiry_time) override;
   void request_proof(const Binding& binding, TimePoint now) override;
 
+  /// Passes the flow packet of each entry of an authentic `request` to its listener's relay.
+  void copy_to_flows(const FanOutRequest& request, const SymmetricKey& key, const Input& input);
+  /// Returns whether `request` is for this relay and is no replay, and counts it otherwise.
+  bool accept_fan_out(const FanOutRequest& request);
+  void send_to_relay(ServerId server, std::uint32_t sender_serial, TrafficClass traffic_class,
+                     ByteView datagram, const Input& input);
   /// Sends `request`, which is one copy of a fan-out, to the relay of `server`.
   void pass_to_relay(ServerId server, const ForwardRequest& request, const SymmetricKey& key,
                      const Input& input);

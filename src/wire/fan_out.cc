@@ -23,7 +23,8 @@ bool is_valid_packet(const SharedPacket& packet, bool is_probe = false) {
 
 void encode_fan_out_request(const FanOutRequest& request, ByteWriter& writer) {
   writer.write(request.shard_byte);
-  writer.write_varint(to_underlying(request.relay));
+  writer.write_varint(2 * std::uint64_t{to_underlying(request.relay)} +
+                      (request.has_flows ? 1 : 0));
   writer.write(request.sender_serial);
   writer.write(request.stream);
   writer.write(request.sequence, kSequenceSize);
@@ -32,13 +33,16 @@ void encode_fan_out_request(const FanOutRequest& request, ByteWriter& writer) {
 }
 
 FanOutRequest decode_fan_out_request(ByteReader& reader) {
-  return {.shard_byte = reader.read<std::uint8_t>(),
-          .relay = static_cast<ServerId>(reader.read_varint()),
+  const auto shard_byte = reader.read<std::uint8_t>();
+  const std::uint64_t relay_and_flag = reader.read_varint();
+  return {.shard_byte = shard_byte,
+          .relay = static_cast<ServerId>(relay_and_flag / 2),
           .sender_serial = reader.read<std::uint32_t>(),
           .stream = reader.read<std::uint16_t>(),
           .sequence = reader.read<std::uint32_t>(kSequenceSize),
           .body = reader.read_sized_bytes(kMaxDatagramSize),
-          .entries = reader.read_remaining()};
+          .entries = reader.read_remaining(),
+          .has_flows = relay_and_flag % 2 != 0};
 }
 
 void encode_fan_out_entry(const FanOutEntry& entry, ByteWriter& writer) {
@@ -68,6 +72,8 @@ std::optional<FanOutEntries> decode_fan_out_entries(const FanOutRequest& request
   } while (reader.get_remaining_size() > 0);
   return entries;
 }
+
+bool is_valid_shared_packet(const SharedPacket& packet) { return is_valid_packet(packet); }
 
 void encode_shared_packet(const SharedPacket& packet, ByteWriter& writer) {
   writer.write_bytes(packet.header);

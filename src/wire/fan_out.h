@@ -30,6 +30,7 @@ struct FanOutRequest {
   std::uint32_t sequence = 0;
   ByteView body;
   ByteView entries;
+  bool has_flows = false;  ///< The entries are those of fan_out_flows.h.
 };
 
 /// A packet of one connection whose frames are in a body that other listeners get as well.
@@ -59,6 +60,7 @@ void encode_fan_out_entry(const FanOutEntry& entry, ByteWriter& writer);
 /// Fails unless there are 1 to `kMaxFanOutEntryCount` valid entries for distinct bindings.
 [[nodiscard]] std::optional<FanOutEntries> decode_fan_out_entries(const FanOutRequest& request);
 
+[[nodiscard]] bool is_valid_shared_packet(const SharedPacket& packet);
 void encode_shared_packet(const SharedPacket& packet, ByteWriter& writer);
 [[nodiscard]] std::optional<SharedPacket> decode_shared_packet(ByteView encoded);
 

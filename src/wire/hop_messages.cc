@@ -27,7 +27,8 @@ enum FlowOption : unsigned {
   kIsCopy = 1,
   kIsEmergency = 2,
   kAllowsLongTimeout = 4,
-  kHasHandover = 8
+  kHasHandover = 8,
+  kHasReportBinding = 16
 };
 enum FlowReportFlag : unsigned {
   kHasFlowId = 1,
@@ -43,6 +44,9 @@ enum LinkReportFlag : unsigned {
   kHasCopyStandby = 4,
   kIsFromOtherSource = 8,
 };
+
+// Keeps the forward request with a report smaller than the packet that causes it.
+constexpr std::size_t kMinPassedPacketSize = 16;
 
 constexpr Duration kIntervalUnit = 20ms;
 constexpr Duration kUnansweredAgeUnit = 4ms;
@@ -110,19 +114,7 @@ void encode_long_packet(const LongFlowPacket& packet, ByteWriter& writer) {
   writer.write(packet.listener);
   writer.write(packet.sender_serial);
   writer.write(packet.hop);
-  write_fields(packet.fields, to_underlying(packet.traffic_class), writer);
-  writer.write(packet.time_wrap_count);
-  write_link_pair(packet.sender_link,
-                  packet.options.is_copy ? packet.options.primary_link : packet.file_link, writer);
-  writer.write(select_bit(packet.options.is_copy, kIsCopy) |
-                   select_bit(packet.options.is_emergency, kIsEmergency) |
-                   select_bit(packet.options.allows_long_timeout, kAllowsLongTimeout) |
-                   select_bit(packet.handover.has_value(), kHasHandover),
-               1);
-  if (packet.handover) {
-    writer.write(packet.handover->suspended_links);
-    write_unanswered_age(packet.handover->unanswered_age, writer);
-  }
+  encode_flow_fields(packet, writer);
   writer.write_bytes(packet.packet);
 }
 
@@ -130,21 +122,9 @@ LongFlowPacket decode_long_packet(ByteReader& reader) {
   LongFlowPacket packet{.listener = reader.read<DeviceId>(),
                         .sender_serial = reader.read<std::uint32_t>(),
                         .hop = reader.read<HopId>()};
-  const auto [fields, low_bits] = read_fields(reader);
-  packet.fields = fields;
-  packet.traffic_class = static_cast<TrafficClass>(low_bits & kTrafficClassMask);
-  packet.time_wrap_count = reader.read<std::uint16_t>();
-  std::tie(packet.sender_link, packet.file_link) = read_link_pair(reader);
-  const unsigned options = reader.read<std::uint8_t>();
-  packet.options = {.is_copy = (options & kIsCopy) != 0,
-                    .is_emergency = (options & kIsEmergency) != 0,
-                    .allows_long_timeout = (options & kAllowsLongTimeout) != 0};
-  if (packet.options.is_copy) packet.options.primary_link = std::exchange(packet.file_link, {});
-  if ((options & kHasHandover) != 0) {
-    packet.handover = {reader.read<LinkMask>(), read_unanswered_age(reader)};
-  }
+  decode_flow_fields(reader, packet);
   packet.packet = reader.read_remaining();
-  if (packet.traffic_class > TrafficClass::kFile) reader.invalidate();
+  if (packet.report_binding && packet.packet.size() < kMinPassedPacketSize) reader.invalidate();
   return packet;
 }
 
@@ -229,6 +209,47 @@ WideHopTime widen_hop_time(HopTime time, WideHopTime reference) {
 bool is_hop_message(ByteView datagram) {
   const auto type = ByteReader(datagram).read<std::uint8_t>();
   return type == kReport || type == kShortFlowPacket || type == kLongFlowPacket;
+}
+
+void encode_handover(const Handover& handover, ByteWriter& writer) {
+  writer.write(handover.suspended_links);
+  write_unanswered_age(handover.unanswered_age, writer);
+}
+
+Handover decode_handover(ByteReader& reader) {
+  return {reader.read<LinkMask>(), read_unanswered_age(reader)};
+}
+
+void encode_flow_fields(const LongFlowPacket& packet, ByteWriter& writer) {
+  write_fields(packet.fields, to_underlying(packet.traffic_class), writer);
+  writer.write(packet.time_wrap_count);
+  write_link_pair(packet.sender_link,
+                  packet.options.is_copy ? packet.options.primary_link : packet.file_link, writer);
+  writer.write(select_bit(packet.options.is_copy, kIsCopy) |
+                   select_bit(packet.options.is_emergency, kIsEmergency) |
+                   select_bit(packet.options.allows_long_timeout, kAllowsLongTimeout) |
+                   select_bit(packet.handover.has_value(), kHasHandover) |
+                   select_bit(packet.report_binding.has_value(), kHasReportBinding),
+               1);
+  if (packet.handover) encode_handover(*packet.handover, writer);
+  if (packet.report_binding) writer.write(*packet.report_binding, kBindingIdSize);
+}
+
+void decode_flow_fields(ByteReader& reader, LongFlowPacket& packet) {
+  const auto [fields, low_bits] = read_fields(reader);
+  packet.fields = fields;
+  packet.traffic_class = static_cast<TrafficClass>(low_bits & kTrafficClassMask);
+  packet.time_wrap_count = reader.read<std::uint16_t>();
+  std::tie(packet.sender_link, packet.file_link) = read_link_pair(reader);
+  const unsigned options = reader.read<std::uint8_t>();
+  packet.options = {.is_copy = (options & kIsCopy) != 0,
+                    .is_emergency = (options & kIsEmergency) != 0,
+                    .allows_long_timeout = (options & kAllowsLongTimeout) != 0};
+  if (packet.options.is_copy) packet.options.primary_link = std::exchange(packet.file_link, {});
+  if ((options & kHasHandover) != 0) packet.handover = decode_handover(reader);
+  if ((options & kHasReportBinding) != 0)
+    packet.report_binding = reader.read<BindingId>(kBindingIdSize);
+  if (packet.traffic_class > TrafficClass::kFile) reader.invalidate();
 }
 
 void encode_hop_request(const HopRequest& request, ByteWriter& writer) {

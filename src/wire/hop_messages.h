@@ -77,7 +77,14 @@ struct LongFlowPacket {
   ByteView packet;  ///< Empty in a probe.
   /// The 16 bits above `fields.time`. `seal_long_flow_packet` sets both.
   std::uint16_t time_wrap_count = 0;
+  /// Set if another relay passes the packet on: the speaker's binding there. The report is then
+  /// returned in a forward request for it.
+  std::optional<BindingId> report_binding;
 
+  void set_wide_time(WideHopTime time) {
+    fields.time = static_cast<HopTime>(time);
+    time_wrap_count = to_underlying(time) >> 16;
+  }
   [[nodiscard]] WideHopTime get_wide_time() const {
     return WideHopTime{std::uint32_t{time_wrap_count} << 16 | to_underlying(fields.time)};
   }
@@ -141,6 +148,12 @@ using HopRequest = std::variant<LongFlowPacket, ShortFlowPacket, LinkReport>;
 
 /// Returns whether the first byte of `datagram` is that of a flow packet or a report.
 [[nodiscard]] bool is_hop_message(ByteView datagram);
+
+void encode_handover(const Handover& handover, ByteWriter& writer);
+[[nodiscard]] Handover decode_handover(ByteReader& reader);
+/// These concern what lies between the hop id of a long flow packet and the packet inside.
+void encode_flow_fields(const LongFlowPacket& packet, ByteWriter& writer);
+void decode_flow_fields(ByteReader& reader, LongFlowPacket& packet);
 
 void encode_hop_request(const HopRequest& request, ByteWriter& writer);
 void encode_flow_report(const FlowReport& report, ByteWriter& writer);

@@ -1,0 +1,155 @@
+#include "call_core_v2/fan_out_router.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "call_core_v2/link_table.h"
+#include "crypto/hop_authentication.h"
+
+namespace roamlink::v2 {
+namespace {
+
+// A route is avoided for this long after a timeout, and its least RTT lasts as long.
+constexpr Duration kRouteMemory = 10s;
+// Assumed of a hop between servers until a report has crossed it.
+constexpr Duration kUnmeasuredHopDelay = 25ms;
+// The listener subtracts about this much from the deadline.
+constexpr Duration kListenerMargin = 16ms;
+// More than the servers of one site differ by.
+constexpr Duration kMaxSiteDelay = 8ms;
+// Behind a longer queue, a request per relay does more harm than a hop that may have failed.
+constexpr Duration kMaxHarmlessQueueDelay = 15ms;
+// The copying relay gets this many times the probes of another home.
+constexpr int kCopyingRelayWeight = 4;
+
+}  // namespace
+
+FanOutRouter::~FanOutRouter() {
+  for (const auto& [relay, home] : homes_) links_.close_hop(home.flow.get_hop());
+}
+
+std::size_t FanOutRouter::count_failures(ServerId FanOutRoute::*end, ServerId relay,
+                                         TimePoint now) const {
+  return std::ranges::count_if(routes_, [&](const auto& entry) {
+    return entry.first.*end == relay && now - entry.second.timeout_time < kRouteMemory;
+  });
+}
+
+bool FanOutRouter::is_probe_overdue(ServerId relay, TimePoint now) const {
+  const auto home = homes_.find(relay);
+  return home != homes_.end() &&
+         home->second.flow.get_unanswered_time() < now - links_.get_report_timeout(link_, relay);
+}
+
+void FanOutRouter::update_copying_relay(TimePoint now) {
+  if (std::exchange(selection_time_, now) == now) return;
+  const auto& bindings = links_.find_link(link_)->candidates.bindings;
+  const auto get_rank = [&](const RelayBinding& binding) {
+    const ServerId relay = binding.server;
+    return std::tuple(is_probe_overdue(relay, now), links_.has_relay_failed(relay, now),
+                      count_failures(&FanOutRoute::first_relay, relay, now),
+                      binding.extra_delay + (relay == copying_relay_ ? Duration{} : kMaxSiteDelay));
+  };
+  copying_relay_ = bindings.empty()
+                       ? std::nullopt
+                       : std::optional(std::ranges::min(bindings, {}, get_rank).server);
+}
+
+bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, Duration deadline,
+                              TimePoint now) const {
+  const auto entry = routes_.find(route);
+  const RouteState state = entry == routes_.end() ? RouteState{} : entry->second;
+  // The first failure is blamed on the copying relay, which another home then replaces.
+  const bool has_failed =
+      now - state.timeout_time < kRouteMemory ||
+      count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1;
+  if (has_failed && path.queue_delay <= kMaxHarmlessQueueDelay) return true;
+  const Duration hop_delay =
+      (get_base_rtt(route) - links_.get_monitor(link_).get_base_rtt(route.listener_relay)) / 2;
+  // A request per relay would cause a queue on a contended link, or lengthen one.
+  return path.base_delay + hop_delay + kListenerMargin > deadline && !path.is_congested &&
+         !path.is_contended;
+}
+
+ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, Duration deadline,
+                                          TimePoint now) {
+  update_copying_relay(now);
+  const ServerId listener_relay = std::get<ServerId>(path.far_end);
+  return copying_relay_ && !avoids_hop({*copying_relay_, listener_relay}, path, deadline, now)
+             ? *copying_relay_
+             : listener_relay;
+}
+
+Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
+  if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt)
+    return *entry->second.min_rtt;
+  return links_.get_monitor(link_).get_base_rtt(route.first_relay) +
+         (route.first_relay == route.listener_relay ? Duration{} : 2 * kUnmeasuredHopDelay);
+}
+
+void FanOutRouter::record_report(FanOutRoute route, TimePoint send_time, TimePoint now) {
+  RouteState& state = routes_[route];
+  state.timeout_time = kDistantPast;
+  const Duration rtt = context_.input_clock.get_arrival_time(now) - send_time;
+  if (rtt > state.min_rtt && now - state.min_rtt_time < kRouteMemory) return;
+  state.min_rtt = rtt;
+  state.min_rtt_time = now;
+}
+
+void FanOutRouter::record_timeout(FanOutRoute route, TimePoint now) {
+  routes_[route].timeout_time = now;
+  selection_time_ = kDistantPast;
+}
+
+void FanOutRouter::send_probe(bool is_primary, TimePoint now) {
+  const LinkSnapshot* link = links_.find_snapshot(link_);
+  const bool is_frequent =
+      is_primary && link != nullptr && !link->uplink.is_congested && !link->downlink.is_congested;
+  const auto& bindings = links_.find_link(link_)->candidates.bindings;
+  if (bindings.empty() ||
+      !is_request_due(is_frequent ? kPrimaryRequestInterval : kMaxRequestInterval,
+                      now - probe_time_))
+    return;
+  probe_time_ = now;
+  const auto get_wait = [&](const RelayBinding& binding) {
+    const auto home = homes_.find(binding.server);
+    const Duration wait =
+        home == homes_.end() ? kRouteMemory : std::min(now - home->second.probe_time, kRouteMemory);
+    return wait * (binding.server == copying_relay_ ? kCopyingRelayWeight : 1);
+  };
+  const ServerId relay = std::ranges::max(bindings, {}, get_wait).server;
+  auto home = homes_.find(relay);
+  if (home == homes_.end()) {
+    const std::optional<HopId> hop = links_.open_hop(link_, relay, *this);
+    if (!hop) return;
+    home = homes_.emplace(relay, Home{RelayFlow(*hop)}).first;
+  }
+  home->second.probe_time = now;
+  DirectoryClient& directory = context_.directory;
+  const std::optional<SocketAddress> address = directory.find_relay_address(link_, relay);
+  const SymmetricKey* key = directory.find_forwarding_key();
+  if (!address || key == nullptr) return;
+  DatagramBuffer buffer;
+  const ByteView probe = seal_long_flow_packet({.listener = context_.own_id,
+                                                .sender_serial = directory.get_serial(),
+                                                .hop = home->second.flow.get_hop(),
+                                                .fields = {.requests_report = true},
+                                                .traffic_class = TrafficClass::kCheck,
+                                                .sender_link = link_},
+                                               *key, buffer, now);
+  links_.get_egress(link_).send_datagram({{link_, *address}, TrafficClass::kCheck, probe},
+                                         Priority::kVoice, now);
+  home->second.flow.record_packet({.requests_report = true}, now);
+}
+
+void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
+  for (auto& [relay, home] : homes_) {
+    if (home.flow.get_hop() != report.hop) continue;
+    if (const std::optional<RelayFlow::Answer> answer = home.flow.handle_report(report, now)) {
+      links_.get_monitor(link_).handle_flow_report(relay, report, /*has_voice=*/true,
+                                                   answer->sent_count, answer->received_count, now);
+    }
+  }
+}
+
+}  // namespace roamlink::v2

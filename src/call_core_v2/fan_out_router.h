@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "call_core/core_context.h"
+#include "call_core_v2/hop_table.h"
+#include "call_core_v2/path_types.h"
+#include "call_core_v2/relay_flow.h"
+
+namespace roamlink::v2 {
+
+class LinkTable;
+
+/// The relays that a shared packet crosses. They are equal if it needs no hop between servers.
+struct FanOutRoute {
+  ServerId first_relay{};
+  ServerId listener_relay{};
+
+  friend auto operator<=>(const FanOutRoute&, const FanOutRoute&) = default;
+};
+
+/// Selects the relay that gets the fan-out requests of one link, from the reports and timeouts of
+/// the listeners' flows. That *copying relay* is a home of this device, so that it can pass on the
+/// reports of the other relays.
+///
+/// It also measures the link with probes to the homes. The listeners' reports cannot: they repeat
+/// one sample for each listener, and include a hop between servers.
+class FanOutRouter final : public FlowObserver {
+ public:
+  /// The references must outlive this object, and so must the link.
+  FanOutRouter(const CoreContext& context, LinkTable& links, LinkId link)
+      : context_(context), links_(links), link_(link) {}
+  FanOutRouter(const FanOutRouter&) = delete;
+  FanOutRouter& operator=(const FanOutRouter&) = delete;
+  ~FanOutRouter();
+
+  /// Returns the copying relay, or the relay of `path` if the hop to that has failed or does not
+  /// fit `deadline`. Precondition: `path` is relayed.
+  [[nodiscard]] ServerId select_first_relay(const PathSnapshot& path, Duration deadline,
+                                            TimePoint now);
+  /// Returns the least RTT of the reports of `route`, or an upper estimate before the first.
+  [[nodiscard]] Duration get_base_rtt(FanOutRoute route) const;
+  void record_report(FanOutRoute route, TimePoint send_time, TimePoint now);
+  void record_timeout(FanOutRoute route, TimePoint now);
+
+  /// Probes one home, if a probe is due. `is_primary` is false if the link carries only copies.
+  void send_probe(bool is_primary, TimePoint now);
+  void handle_flow_report(const FlowReport& report, TimePoint now) override;
+
+ private:
+  struct RouteState {
+    std::optional<Duration> min_rtt;
+    TimePoint min_rtt_time = kDistantPast;
+    TimePoint timeout_time = kDistantPast;  ///< Of the last timeout that no report has followed.
+  };
+  struct Home {
+    RelayFlow flow;
+    TimePoint probe_time = kDistantPast;
+  };
+
+  void update_copying_relay(TimePoint now);
+  /// Returns how many routes with `relay` as their `end` have recently had a timeout.
+  [[nodiscard]] std::size_t count_failures(ServerId FanOutRoute::*end, ServerId relay,
+                                           TimePoint now) const;
+  [[nodiscard]] bool is_probe_overdue(ServerId relay, TimePoint now) const;
+  [[nodiscard]] bool avoids_hop(FanOutRoute route, const PathSnapshot& path, Duration deadline,
+                                TimePoint now) const;
+
+  const CoreContext& context_;
+  LinkTable& links_;
+  LinkId link_;
+  std::map<FanOutRoute, RouteState> routes_;
+  std::map<ServerId, Home> homes_;
+  std::optional<ServerId> copying_relay_;
+  TimePoint selection_time_ = kDistantPast;
+  TimePoint probe_time_ = kDistantPast;
+};
+
+}  // namespace roamlink::v2
