@@ -15,10 +15,11 @@ FORMAT = ["--raw", "--format=s16ne", "--rate=48000", "--channels=1", "--latency-
 with (
     roamlink.Endpoint() as endpoint,
     Popen(["parec", *FORMAT], stdout=PIPE) as microphone,
-    Popen(["pacat", *FORMAT], stdin=PIPE, bufsize=0) as speaker,
+    Popen(["pacat", *FORMAT], stdin=PIPE, bufsize=0, pipesize=4096) as speaker,
 ):
     assert microphone.stdout
     assert speaker.stdin
+    os.set_blocking(speaker.stdin.fileno(), False)  # A backlog would delay the rest of the call.
     session, is_talking = audio.AudioSession(endpoint), False
     if sys.argv[1:]:
         session.add_call(endpoint.open_group_call(sys.argv[1:], **audio.CALL_OPTIONS))

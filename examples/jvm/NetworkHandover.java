@@ -1,6 +1,8 @@
 import java.io.BufferedReader;
 import java.io.DataInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -9,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.Scanner;
 import roamlink.AudioSession;
 import roamlink.Endpoint;
 import roamlink.EndpointOptions;
@@ -91,16 +94,19 @@ public final class NetworkHandover {
     short[] samples = new short[BLOCK_SAMPLE_COUNT];
     ByteBuffer bytes =
         ByteBuffer.allocate(samples.length * Short.BYTES).order(ByteOrder.nativeOrder());
+    Process player = startSoundDevice("echo $$; exec pacat"); // Java 8 has no Process.pid.
+    int playerId = new Scanner(player.getInputStream(), "US-ASCII").nextInt();
     try (DataInputStream microphone =
-             new DataInputStream(startSoundDevice("parec").getInputStream());
-         OutputStream speaker = startSoundDevice("pacat").getOutputStream()) {
+             new DataInputStream(startSoundDevice("exec parec").getInputStream());
+         OutputStream speaker = player.getOutputStream();
+         InputStream speakerBacklog = new FileInputStream("/proc/" + playerId + "/fd/0")) {
       while (isRunning) {
         microphone.readFully(bytes.array());
         bytes.asShortBuffer().get(samples);
         session.writeSamples(samples);
         session.readSamples(samples);
-        // After a stall, playing the backlog would delay the rest of the call.
-        if (microphone.available() < 2 * bytes.capacity()) {
+        // After a stall of either device, a backlog in the pipe would delay the rest of the call.
+        if (speakerBacklog.available() < 2 * bytes.capacity()) {
           bytes.asShortBuffer().put(samples);
           speaker.write(bytes.array());
           speaker.flush();
@@ -121,9 +127,9 @@ public final class NetworkHandover {
     }
   }
 
-  private static Process startSoundDevice(String program) throws IOException {
-    return new ProcessBuilder(program, "--raw", "--format=s16ne", "--rate=" + SAMPLE_RATE,
-        "--channels=1", "--latency-msec=10")
+  private static Process startSoundDevice(String shellCommand) throws IOException {
+    String format = " --raw --format=s16ne --channels=1 --latency-msec=10 --rate=" + SAMPLE_RATE;
+    return new ProcessBuilder("sh", "-c", shellCommand + format)
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
   }
