@@ -27,6 +27,7 @@ struct MemberCall {
 
   /// The group has several listeners, so a packet through the pool may serve more than one.
   bool prefers_fan_out = false;
+  std::size_t listener_count = 0;  ///< The other members of the group.
   /// Null while the peer probably lacks the current key.
   std::shared_ptr<GroupCipher> cipher;
   /// The group's sequence number of the frame that is number 0 in this call.

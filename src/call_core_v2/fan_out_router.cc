@@ -19,6 +19,8 @@ constexpr Duration kListenerMargin = 16ms;
 constexpr Duration kMaxSiteDelay = 8ms;
 // Behind a longer queue, a request per relay does more harm than a hop that may have failed.
 constexpr Duration kMaxHarmlessQueueDelay = 15ms;
+// A quarter of the time between two requests with pairs of frames, and the hop within a site.
+constexpr Duration kMinThinLinkDelay = 14ms;
 // The copying relay gets this many times the probes of another home.
 constexpr int kCopyingRelayWeight = 4;
 
@@ -64,11 +66,12 @@ bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, Durat
       now - state.timeout_time < kRouteMemory ||
       count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1;
   if (has_failed && path.queue_delay <= kMaxHarmlessQueueDelay) return true;
+  if (route.first_relay == route.listener_relay) return false;
   const Duration hop_delay =
       (get_base_rtt(route) - links_.get_monitor(link_).get_base_rtt(route.listener_relay)) / 2;
   // A request per relay would cause a queue on a contended link, or lengthen one.
   return path.base_delay + hop_delay + kListenerMargin > deadline && !path.is_congested &&
-         !path.is_contended;
+         !path.is_contended && !is_link_thin(now);
 }
 
 ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, Duration deadline,
@@ -83,13 +86,45 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, Duration dea
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
   if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt)
     return *entry->second.min_rtt;
-  return links_.get_monitor(link_).get_base_rtt(route.first_relay) +
-         (route.first_relay == route.listener_relay ? Duration{} : 2 * kUnmeasuredHopDelay);
+  return links_.get_monitor(link_).get_base_rtt(route.first_relay) + 2 * kUnmeasuredHopDelay;
+}
+
+bool FanOutRouter::is_link_thin(TimePoint now) const {
+  // The least excess over the RTT of a probe has the shortest hop between servers, or none.
+  std::optional<Duration> min_excess;
+  for (const auto& [route, state] : routes_) {
+    if (!state.min_rtt || now - state.echo_time > kRouteMemory) continue;
+    const Duration excess =
+        *state.min_rtt - links_.get_monitor(link_).get_base_rtt(route.first_relay);
+    min_excess = std::min(excess, min_excess.value_or(excess));
+  }
+  return min_excess >= kMinThinLinkDelay;
+}
+
+TimePoint FanOutRouter::get_overdue_time(FanOutRoute route, TimePoint send_time,
+                                         TimePoint now) const {
+  const TimePoint time = send_time + get_base_rtt(route) + links_.get_answer_delay(link_);
+  TimePoint echo_time = kDistantPast;
+  for (const auto& [other, state] : routes_) {
+    if (other.first_relay == route.first_relay) echo_time = std::max(echo_time, state.echo_time);
+  }
+  const bool has_other_link = std::ranges::any_of(links_.get_snapshots(), [&](const auto& link) {
+    return link.id != link_ && link.role <= LinkRole::kStandby && link.state == LinkState::kUp;
+  });
+  if (now < time || echo_time > send_time || has_other_link) return time;
+  // The packet may have waited behind another request of the same instant.
+  if (echo_time == send_time) return time + kPrimaryRequestInterval;
+  // A queue or the copying relay is the likely cause, and that relay is replaced at no cost. The
+  // recoveries of all listeners at once would fill a thin link.
+  return std::max(time, report_time_) + links_.get_monitor(link_).get_base_rtt(route.first_relay) +
+         kPrimaryRequestInterval;
 }
 
 void FanOutRouter::record_report(FanOutRoute route, TimePoint send_time, TimePoint now) {
   RouteState& state = routes_[route];
   state.timeout_time = kDistantPast;
+  state.echo_time = std::max(state.echo_time, send_time);
+  report_time_ = now;
   const Duration rtt = context_.input_clock.get_arrival_time(now) - send_time;
   if (rtt > state.min_rtt && now - state.min_rtt_time < kRouteMemory) return;
   state.min_rtt = rtt;

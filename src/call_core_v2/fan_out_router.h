@@ -39,8 +39,11 @@ class FanOutRouter final : public FlowObserver {
   /// fit `deadline`. Precondition: `path` is relayed.
   [[nodiscard]] ServerId select_first_relay(const PathSnapshot& path, Duration deadline,
                                             TimePoint now);
-  /// Returns the least RTT of the reports of `route`, or an upper estimate before the first.
-  [[nodiscard]] Duration get_base_rtt(FanOutRoute route) const;
+  /// Returns when the report for a packet of `send_time` is overdue. A result after `now` may rise.
+  [[nodiscard]] TimePoint get_overdue_time(FanOutRoute route, TimePoint send_time,
+                                           TimePoint now) const;
+  /// Returns whether a request occupies the link for so long that further ones would cause a queue.
+  [[nodiscard]] bool is_link_thin(TimePoint now) const;
   void record_report(FanOutRoute route, TimePoint send_time, TimePoint now);
   void record_timeout(FanOutRoute route, TimePoint now);
 
@@ -52,6 +55,7 @@ class FanOutRouter final : public FlowObserver {
   struct RouteState {
     std::optional<Duration> min_rtt;
     TimePoint min_rtt_time = kDistantPast;
+    TimePoint echo_time = kDistantPast;     ///< The send time of the newest answered packet.
     TimePoint timeout_time = kDistantPast;  ///< Of the last timeout that no report has followed.
   };
   struct Home {
@@ -59,6 +63,8 @@ class FanOutRouter final : public FlowObserver {
     TimePoint probe_time = kDistantPast;
   };
 
+  /// Returns the least RTT of the reports of `route`, or an upper estimate before the first.
+  [[nodiscard]] Duration get_base_rtt(FanOutRoute route) const;
   void update_copying_relay(TimePoint now);
   /// Returns how many routes with `relay` as their `end` have recently had a timeout.
   [[nodiscard]] std::size_t count_failures(ServerId FanOutRoute::*end, ServerId relay,
@@ -74,6 +80,7 @@ class FanOutRouter final : public FlowObserver {
   std::map<ServerId, Home> homes_;
   std::optional<ServerId> copying_relay_;
   TimePoint selection_time_ = kDistantPast;
+  TimePoint report_time_ = kDistantPast;  ///< Of the last report for a listener.
   TimePoint probe_time_ = kDistantPast;
 };
 

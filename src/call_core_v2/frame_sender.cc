@@ -30,6 +30,13 @@ constexpr std::uint32_t kRejectedFrameLimit = 100;
 // The suggested deadline leaves one frame interval beyond what the path needs.
 constexpr Duration kSuggestedDeadlineMargin = 20ms;
 
+// Their entries in a fan-out request have 168 bytes, and the rest of it with one frame has 153.
+constexpr std::size_t kManyListenerCount = 6;
+
+bool has_many_listeners(const CallState& call) {
+  return call.member && call.member->listener_count >= kManyListenerCount;
+}
+
 std::size_t get_frame_size(std::uint32_t bitrate, Duration frame_interval) {
   return static_cast<std::size_t>(std::lround(bitrate / 8.0 * to_seconds(frame_interval)));
 }
@@ -107,14 +114,13 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.deadline = std::min(needs.deadline, call.entry.options.deadline);
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
+    needs.has_many_listeners |= has_many_listeners(call);
   }
   needs.has_failed_over = now < failover_end_time_;
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
-  needs.has_many_listeners =
-      needs.prefers_fan_out && links_.get_group_sender().has_many_listeners();
   if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
   return needs;
 }
@@ -131,7 +137,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .reported_slack = get_connection_needs(now).reported_slack,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
-          .has_many_listeners = call.member && links_.get_group_sender().has_many_listeners(),
+          .has_many_listeners = has_many_listeners(call),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
 }
 
@@ -222,9 +228,14 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
     waiting.push_back(&frame);
   }
   if (waiting.empty()) return;
-  const StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
+  StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
+  needs.has_thin_link =
+      needs.prefers_fan_out && links_.get_group_sender().get_router(primary.link).is_link_thin(now);
   const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);
   PacketHistory& history = get_stream(call.id).history;
+  // Two requests with single frames would start the talkspurt of a large group with a queue.
+  if (needs.has_many_listeners && now - history.send_time > kMaxRequestInterval)
+    history.announced_frame_count = encoding.frames_per_packet;
   if (ignores_packing) history.announced_frame_count = 1;
   const FramePlan plan = schedule_frame(waiting, primary, needs, encoding, history, now);
   if (plan.action == FramePlan::Action::kWait) {

@@ -18,10 +18,6 @@ constexpr std::size_t kSmallContentSize = 576 - kIpv6UdpHeaderSize - kMaxFanOutH
 constexpr std::size_t kMaxContentSize = kMaxRealtimePayloadSize + 16;
 constexpr std::size_t kMaxEntrySize = kFanOutFlowFieldsSize + kMaxFanOutFlowSize;
 
-// Their entries have 168 bytes, and the rest of a request with one frame has 153.
-constexpr std::size_t kManyListenerCount = 6;
-constexpr Duration kCountLifetime = 1s;
-
 }  // namespace
 
 ByteView GroupSender::seal_frames(const MemberCall& member, const RealtimePayload& payload) {
@@ -105,32 +101,16 @@ void GroupSender::add_packet(LongFlowPacket flow, FanOutRoute route, bool is_pri
   request->has_primary |= is_primary;
 }
 
-bool GroupSender::has_many_listeners() const { return listener_count_ >= kManyListenerCount; }
-
 void GroupSender::remove_link(LinkId link) {
   routers_.erase(link);
   std::erase_if(requests_, [link](const Request& request) { return request.link == link; });
 }
 
-void GroupSender::measure_link(LinkId link, FanOutRouter& router, TimePoint now) {
-  std::size_t listener_count = 0;
-  bool is_used = false;
-  for (const Request& request : requests_) {
-    is_used |= request.link == link;
-    if (request.link == link && request.has_primary) listener_count += request.listeners.size();
-  }
-  if (listener_count >= listener_count_ ||
-      (listener_count > 0 && now - count_time_ > kCountLifetime)) {
-    listener_count_ = listener_count;
-    count_time_ = now;
-  }
-  if (is_used) router.send_probe(/*is_primary=*/listener_count > 0, now);
-}
-
 void GroupSender::flush_packets(TimePoint now) {
-  // The probes go first, so that the time for which a request occupies the link is no queue.
-  for (auto& [link, router] : routers_) measure_link(link, router, now);
   std::ranges::stable_partition(requests_, &Request::has_primary);
+  // The probes go first, so that the time for which a request occupies the link is no queue.
+  for (const Request& request : requests_)
+    get_router(request.link).send_probe(request.has_primary, now);
   for (const Request& request : requests_) send_request(request);
   requests_.clear();
   bodies_.clear();

@@ -28,8 +28,6 @@ class GroupSender {
   /// Adds `flow` to a request on its sender link. Precondition: its packet is a result of
   /// `seal_packet`.
   void add_packet(LongFlowPacket flow, FanOutRoute route, bool is_primary, TimePoint now);
-  /// Returns whether the entries of recent requests have outweighed their headers and body.
-  [[nodiscard]] bool has_many_listeners() const;
 
   void remove_link(LinkId link);
   void flush_packets(TimePoint now);
@@ -55,16 +53,12 @@ class GroupSender {
   /// Returns the same bytes for the same frames, until the next flush.
   [[nodiscard]] ByteView seal_frames(const MemberCall& member, const RealtimePayload& payload);
   void send_request(const Request& request);
-  /// Counts the listeners of the requests on `link`, and sends its probe.
-  void measure_link(LinkId link, FanOutRouter& router, TimePoint now);
 
   const CoreContext& context_;
   LinkTable& links_;
   std::map<LinkId, FanOutRouter> routers_;
   std::vector<Body> bodies_;
   std::vector<Request> requests_;
-  std::size_t listener_count_ = 0;  ///< The most in one flush since `count_time_`.
-  TimePoint count_time_ = kDistantPast;
   std::uint16_t stream_ = 0;
   std::uint32_t sequence_ = 0;
 };

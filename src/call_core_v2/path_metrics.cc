@@ -303,10 +303,6 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
 }
 
 Duration PathMetrics::get_request_timeout(const Path& path, TimePoint now) const {
-  if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out()) {
-    return links_.get_group_sender().get_router(path.link).get_base_rtt(*route) +
-           links_.get_answer_delay(path.link);
-  }
   if (path.is_relayed()) return links_.get_report_timeout(path.link, path.get_relay());
   // Only the latest RTT shows a queue on the way back from the peer.
   const LinkLimit limit = get_path_limit(path, now);

@@ -445,6 +445,10 @@ std::optional<TimePoint> PathSet::find_send_time(std::uint64_t realtime_number) 
 
 TimePoint PathSet::get_overdue_time(const Path& path, TimePoint now) const {
   if (path.is_in_doubt()) return kNever;
+  if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out()) {
+    return links_.get_group_sender().get_router(path.link).get_overdue_time(
+        *route, path.traffic->flow->get_unanswered_time(), now);
+  }
   TimePoint time = kNever;
   if (path.traffic) {
     const TimePoint request_time = path.traffic->flow ? path.traffic->flow->get_unanswered_time()

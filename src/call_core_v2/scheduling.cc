@@ -322,7 +322,7 @@ Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& nee
 /// Returns whether the listener of a group takes two frames per packet at any level.
 bool shares_pairs(const PathSnapshot& primary, const StreamNeeds& needs) {
   return needs.prefers_fan_out && primary.kind == PathKind::kRelayed &&
-         (needs.has_many_listeners || primary.is_contended);
+         (needs.has_many_listeners || needs.has_thin_link || primary.is_contended);
 }
 
 std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
@@ -332,12 +332,12 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   if (needs.is_emergency || has_room || !tuning.pairs_frames ||
       needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
+  Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs);
   // Single frames nearly double the bytes of a fan-out, and a queue inflates the measured jitter.
-  if (shares_pairs(primary, needs) && primary.is_congested &&
-      needs.deadline - primary.base_delay >= needs.frame_interval)
+  if (shares_pairs(primary, needs) && (primary.is_congested || needs.has_thin_link) &&
+      slack >= needs.frame_interval)
     return 2;
-  Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
-                   std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
+  slack -= std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
   const bool has_queue =
@@ -386,8 +386,7 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   plan.needs_retransmission = primary != current && (current == nullptr || suspect_time != kNever);
   if (plan.suspect_time != kNever && previous.suspect_time == kNever) {
     plan.needs_retransmission = true;
-    // The relays of a group's listeners are probed once for all of them.
-    if (!needs.prefers_fan_out) plan.probes = selection.select_probes(*primary);
+    plan.probes = selection.select_probes(*primary);
   }
   return plan;
 }

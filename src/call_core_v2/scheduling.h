@@ -36,7 +36,8 @@ struct StreamNeeds {
   bool has_late_frames = false;
   /// The frames also go to other listeners, in shared packets if they take a relay.
   bool prefers_fan_out = false;
-  bool has_many_listeners = false;    ///< See GroupSender. Only with `prefers_fan_out`.
+  bool has_many_listeners = false;    ///< Their entries outweigh the frame in a fan-out request.
+  bool has_thin_link = false;         ///< See `FanOutRouter::is_link_thin`.
   std::uint64_t sequence_offset = 0;  ///< See MemberCall.
 };
 

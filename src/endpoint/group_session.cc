@@ -455,8 +455,10 @@ void GroupSession::send_updates(TimePoint now) {
   for (auto& [name, slot] : slots_) {
     slot.member.send_update(cipher_, is_owner() ? &names : nullptr,
                             {static_cast<std::uint32_t>(rank_seed_), now - start_time_});
-    if (const std::optional<OpenCall> open = slot.member.find_call())
+    if (const std::optional<OpenCall> open = slot.member.find_call()) {
       open->call.member->prefers_fan_out = prefers_fan_out;
+      open->call.member->listener_count = names.size();
+    }
   }
 }
 
