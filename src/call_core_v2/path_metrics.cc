@@ -141,8 +141,11 @@ bool PathMetrics::is_ready(const Path& path, TimePoint now) const {
 
 Duration PathMetrics::get_uplink_delay(const Path& path) const {
   const LinkSnapshot* link = links_.find_snapshot(path.link);
+  // The estimator knows only the queue that recent flows have met.
+  const LinkReachability& proofs = context_.directory.get_reachability(path.link);
   return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
-         (link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold);
+         std::max(link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold,
+                  proofs.queueing_delay - proofs.min_downlink_queue);
 }
 
 const LinkCandidates* PathMetrics::find_listener_link(ServerId relay) const {

@@ -155,7 +155,7 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
       .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
                           answer->sent_count, answer->received_count, now);
   if (report.listener) metrics_.set_peer_status(*report.listener, now);
-  ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
+  ledger_.record_report(path->get_relay(), report, answer->send_time);
   if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
     // In a pause, no later report would show that the relay has got its proof.
     if (demand_.has_media()) path->mark_suspect(now);

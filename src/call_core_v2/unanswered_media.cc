@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "call_core_v2/hop_baseline.h"
+
 namespace roamlink::v2 {
 namespace {
 
@@ -51,9 +53,18 @@ void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_tim
   }
 }
 
-void MediaLedger::record_report(ServerId relay, const Handover& unanswered, TimePoint send_time) {
-  // The echoed packet itself may be the oldest unanswered one, with an age of 0.
-  const TimePoint answer_time = send_time - unanswered.unanswered_age - Duration{1};
+Duration MediaLedger::Record::compare_transit(TimePoint send_time, HopTime arrival) {
+  const Duration arrival_interval = subtract_hop_times(arrival, slowest_arrival);
+  const Duration excess = send_time - slowest_send_time - arrival_interval;
+  if (excess > Duration{} && excess < kLeaseDuration && arrival_interval <= kUnansweredMediaLimit)
+    return excess;
+  slowest_send_time = send_time;
+  slowest_arrival = arrival;
+  return {};
+}
+
+void MediaLedger::record_report(ServerId relay, const FlowReport& report, TimePoint send_time) {
+  const Handover& unanswered = report.unanswered;
   // A relay can have a binding for a link that the peer's candidate set lacks.
   const auto known = std::ranges::find_if(records_, [&](const Record& record) {
     return record.far_end == FarEnd(relay) && !record.media.is_empty();
@@ -67,6 +78,10 @@ void MediaLedger::record_report(ServerId relay, const Handover& unanswered, Time
   for (Record& record : records_) {
     if (record.far_end != FarEnd(relay)) continue;
     record.is_suspended = (unanswered.suspended_links & get_link_bit(record.link)) != 0;
+    // The relay counts the age from an arrival, and that packet may have waited in a longer queue.
+    // The echoed packet itself may be the oldest unanswered one, with an age of 0.
+    const TimePoint answer_time = send_time - record.compare_transit(send_time, report.arrival) -
+                                  unanswered.unanswered_age - Duration{1};
     if (record.is_suspended) continue;
     // The relay may have sent the last media later than it arrived, after waiting for a proof.
     const TimePoint last_time = record.media.get_last_time();
@@ -89,15 +104,17 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
   Handover handover;
   bool is_needed = false;
   // A handover replaces the flow's previous one, so it repeats the older media too.
-  for (const auto& [link, far_end, media, is_suspended] : records_) {
+  for (const Record& record : records_) {
+    const FarEnd& far_end = record.far_end;
+    const UnansweredMedia& media = record.media;
     if (media.is_empty() || far_end == FarEnd(relay)) continue;
     if (excluded_address != nullptr && far_end == FarEnd(*excluded_address)) continue;
     is_needed |= media.get_last_time() > handover_time;
     const Duration age = arrival_time - media.get_first_time();
     const bool is_expired = age >= kUnansweredMediaLimit;
-    if (is_expired) handover.suspended_links |= get_link_bit(link);
+    if (is_expired) handover.suspended_links |= get_link_bit(record.link);
     // The age applies to all links, so it covers those that only the other relay knows.
-    if (!is_expired || (!is_suspended && std::holds_alternative<ServerId>(far_end)))
+    if (!is_expired || (!record.is_suspended && std::holds_alternative<ServerId>(far_end)))
       handover.unanswered_age = std::max(handover.unanswered_age, age);
   }
   return is_needed ? std::optional(handover) : std::nullopt;

@@ -54,7 +54,7 @@ class MediaLedger {
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
   /// Applies what `relay` knew of the links when the packet of `send_time` arrived.
-  void record_report(ServerId relay, const Handover& unanswered, TimePoint send_time);
+  void record_report(ServerId relay, const FlowReport& report, TimePoint send_time);
   /// Forgets media that is older than the proof that any relay requires.
   void remove_expired_records(TimePoint now);
 
@@ -72,6 +72,13 @@ class MediaLedger {
     UnansweredMedia media;
     /// The relay's last report said so, and thereby named every link that is suspended.
     bool is_suspended = false;
+    /// The packet with the longest transit time to the relay, among those that arrived within
+    /// `kUnansweredMediaLimit`.
+    TimePoint slowest_send_time = kDistantPast;
+    HopTime slowest_arrival{};
+
+    /// Records an echoed packet, and returns by how much a recent one was slower.
+    Duration compare_transit(TimePoint send_time, HopTime arrival);
   };
 
   Record& ensure_record(LinkId link, const FarEnd& far_end);

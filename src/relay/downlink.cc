@@ -259,13 +259,13 @@ void Downlink::describe_links(const Packet& packet, const Context& context,
   own_packet.delivery.handover = {};
   Handover& unanswered = report.unanswered;
   for (const Binding* binding : context.bindings) {
-    if (now >= get_suspension_time(*binding, own_packet, now)) {
+    const bool is_suspended = now >= get_suspension_time(*binding, own_packet, now);
+    // An answer at a new address does not vouch for the one that another relay still has.
+    if (is_suspended || binding->hop->has_unanswered_former_address(now))
       unanswered.suspended_links |= get_link_bit(binding->link);
-    } else {
-      unanswered.unanswered_age =
-          std::max(unanswered.unanswered_age,
-                   now - std::min(get_unanswered_time(*binding, own_packet), now));
-    }
+    if (is_suspended) continue;
+    unanswered.unanswered_age = std::max(
+        unanswered.unanswered_age, now - std::min(get_unanswered_time(*binding, own_packet), now));
   }
 }
 

@@ -17,15 +17,18 @@ constexpr Duration kLongRtt = 220ms;
 constexpr Duration kAnswerMargin = 20ms;
 // Behind a queue every packet is due for an answer, and more reports would lengthen that queue.
 constexpr Duration kMinReportInterval = 100ms;
+// P1's limit for media to an address that has changed owner.
+constexpr Duration kFormerAddressLifetime = 5s;
 constexpr unsigned kTrailerCountModulus = 16;
 
 }  // namespace
 
 void HopLink::record_proof(TimePoint cookie_time, bool is_new_address, TimePoint now) {
   if (is_new_address) {
-    const std::uint8_t trailer_count = trailer_count_;
-    *this = {};
-    trailer_count_ = trailer_count;
+    HopLink moved;
+    moved.trailer_count_ = trailer_count_;
+    moved.unanswered_move_time_ = has_unanswered_media() ? now : unanswered_move_time_;
+    *this = moved;
   }
   record_answer(std::min(cookie_time + kCookieResolution - 1ns, now));
 }
@@ -74,6 +77,10 @@ HopTrailer HopLink::record_packet(bool has_media, bool requests_report, Duration
   }
   trailer_count_ = (trailer_count_ + 1) % kTrailerCountModulus;
   return {{requests_report, interval, make_hop_time(now)}, trailer_count_};
+}
+
+bool HopLink::has_unanswered_former_address(TimePoint now) const {
+  return now < unanswered_move_time_ + kFormerAddressLifetime;
 }
 
 TimePoint HopLink::get_unanswered_time(LinkId link, const HandoverRecord& handover) const {

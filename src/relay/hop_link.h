@@ -53,6 +53,8 @@ class HopLink {
   HopTrailer record_packet(bool has_media, bool requests_report, Duration interval, TimePoint now);
 
   [[nodiscard]] bool has_unanswered_media() const { return unanswered_time_ != kNever; }
+  /// Returns whether media went unanswered at an earlier address that other relays may still use.
+  [[nodiscard]] bool has_unanswered_former_address(TimePoint now) const;
   /// Returns the send time of the oldest media that is unanswered here or in `handover`, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time(LinkId link, const HandoverRecord& handover) const;
   [[nodiscard]] Duration get_unanswered_timeout(bool allows_long_timeout) const;
@@ -86,6 +88,7 @@ class HopLink {
 
   TimePoint answer_time_ = kDistantPast;
   TimePoint unanswered_time_ = kNever;
+  TimePoint unanswered_move_time_ = kDistantPast;  ///< Of the last move with unanswered media.
   TimePoint last_media_time_ = kDistantPast;
   TimePoint last_packet_time_ = kDistantPast;
   TimePoint first_request_time_ = kNever;  ///< Of the unanswered requests for a report.

@@ -44,6 +44,13 @@ std::optional<Duration> find_age(const MediaLedger& ledger) {
   return std::chrono::round<std::chrono::milliseconds>(handover->unanswered_age);
 }
 
+void record_report(MediaLedger& ledger, ServerId relay, const Handover& unanswered,
+                   TimePoint send_time, Duration transit_time = {}) {
+  ledger.record_report(
+      relay, {.arrival = make_hop_time(send_time + transit_time), .unanswered = unanswered},
+      send_time);
+}
+
 TEST(MediaLedgerTest, AnswerAtOneAddressVouchesForNoOther) {
   MediaLedger ledger;
   ledger.record_media(kLink, kPublic, kStart);
@@ -65,7 +72,7 @@ TEST(MediaLedgerTest, HandsOverALinkThatOnlyTheRelayKnows) {
   ledger.record_media(kLink, kRelay, kStart);
   EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 1s).value().unanswered_age,
             1s);
-  ledger.record_report(kRelay, {.suspended_links = 0b100}, kStart + 400ms);
+  record_report(ledger, kRelay, {.suspended_links = 0b100}, kStart + 400ms);
   EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 1s),
             Handover{.suspended_links = 0b100});
 }
@@ -82,7 +89,7 @@ TEST(MediaLedgerTest, ExcludedAddressHidesNoOtherMedia) {
 TEST(MediaLedgerTest, ReportDoesNotAnswerThePacketThatItEchoes) {
   MediaLedger ledger;
   ledger.record_media(kLink, kRelay, kStart);
-  ledger.record_report(kRelay, {}, kStart);
+  record_report(ledger, kRelay, {}, kStart);
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
@@ -104,20 +111,33 @@ TEST(MediaLedgerTest, OnlyOtherRelaysNeedAHandover) {
 TEST(MediaLedgerTest, ReportAnswersOnlyTheMediaOfItsRelay) {
   MediaLedger ledger;
   for (const Duration offset : {0ms, 20ms}) ledger.record_media(kLink, kRelay, kStart + offset);
-  ledger.record_report(kOtherRelay, {}, kStart + 40ms);
-  ledger.record_report(kRelay, {.suspended_links = 0b10}, kStart + 40ms);
+  record_report(ledger, kOtherRelay, {}, kStart + 40ms);
+  record_report(ledger, kRelay, {.suspended_links = 0b10}, kStart + 40ms);
   EXPECT_EQ(find_age(ledger), 100ms);
-  ledger.record_report(kRelay, {.unanswered_age = 30ms}, kStart + 40ms);
+  record_report(ledger, kRelay, {.unanswered_age = 30ms}, kStart + 40ms);
   EXPECT_EQ(find_age(ledger), 90ms);
-  ledger.record_report(kRelay, {}, kStart + 101ms);
+  record_report(ledger, kRelay, {}, kStart + 101ms);
   EXPECT_EQ(find_age(ledger), std::nullopt);
 }
 
 TEST(MediaLedgerTest, ReportDoesNotAnswerMediaThatTheRelayMayHaveHeld) {
   MediaLedger ledger;
   ledger.record_media(kLink, kRelay, kStart);
-  ledger.record_report(kRelay, {.unanswered_age = 52ms}, kStart + 100ms);
+  record_report(ledger, kRelay, {.unanswered_age = 52ms}, kStart + 100ms);
   EXPECT_EQ(find_age(ledger), 100ms);
+}
+
+TEST(MediaLedgerTest, ReportOverAFasterUplinkDoesNotShortenTheAge) {
+  MediaLedger ledger;
+  for (const Duration offset : {0ms, 320ms, 600ms})
+    ledger.record_media(kLink, kRelay, kStart + offset);
+  record_report(ledger, kRelay, {}, kStart, /*transit_time=*/310ms);
+  record_report(ledger, kRelay, {.unanswered_age = 60ms}, kStart + 320ms, /*transit_time=*/50ms);
+  EXPECT_EQ(find_age(ledger), 100ms);
+  // The relay would have suspended the link by now, had the slow packet stayed unanswered.
+  record_report(ledger, kRelay, {.unanswered_age = 60ms}, kStart + 600ms, /*transit_time=*/50ms);
+  EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 640ms).value().unanswered_age,
+            100ms + 1ns);
 }
 
 TEST(MediaLedgerTest, MediaExpiresWithTheProofsOfRelays) {

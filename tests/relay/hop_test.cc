@@ -225,6 +225,30 @@ TEST_F(HopTest, StopsAfter300MsWithoutAnAnswerAndResumesWithAProof) {
   EXPECT_THAT(prove_link(kWifi).links, ElementsAre(kWifi, kWifi));
 }
 
+TEST_F(HopTest, ReportsUnansweredMediaToAFormerAddressFor5S) {
+  confirm_links();
+  flow_.fields.requests_report = true;
+  const auto move_link = [&] {
+    links_[kWifi].address = links_[kWifi].address.with_port(links_[kWifi].address.get_port() + 1);
+    bind_link(kWifi);
+  };
+  const auto is_reported = [&] {
+    return (send_packet({}).report.value().unanswered.suspended_links & get_link_bit(kWifi)) != 0;
+  };
+  move_link();
+  EXPECT_FALSE(is_reported()) << "all media to the former address was answered";
+
+  ASSERT_THAT(send_voice().links, testing::Contains(kWifi));
+  now_ += 10ms;
+  move_link();
+  EXPECT_THAT(send_voice().links, testing::Contains(kWifi));
+  report_link(kWifi);
+  now_ += 4900ms;
+  EXPECT_TRUE(is_reported());
+  now_ += 100ms;
+  EXPECT_FALSE(is_reported());
+}
+
 TEST_F(HopTest, ALongTimeoutNeedsALongRoundTripAndTheSpeakersConsent) {
   const auto measure_media_time = [&](Duration rtt, bool allows_long_timeout) {
     now_ += 20s;
