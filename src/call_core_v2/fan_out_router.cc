@@ -104,6 +104,7 @@ bool FanOutRouter::is_link_thin(TimePoint now) const {
 TimePoint FanOutRouter::get_overdue_time(FanOutRoute route, TimePoint send_time,
                                          TimePoint now) const {
   const TimePoint time = send_time + get_base_rtt(route) + links_.get_answer_delay(link_);
+  if (now < time || !is_link_thin(now)) return time;
   TimePoint echo_time = kDistantPast;
   for (const auto& [other, state] : routes_) {
     if (other.first_relay == route.first_relay) echo_time = std::max(echo_time, state.echo_time);
@@ -111,7 +112,7 @@ TimePoint FanOutRouter::get_overdue_time(FanOutRoute route, TimePoint send_time,
   const bool has_other_link = std::ranges::any_of(links_.get_snapshots(), [&](const auto& link) {
     return link.id != link_ && link.role <= LinkRole::kStandby && link.state == LinkState::kUp;
   });
-  if (now < time || echo_time > send_time || has_other_link) return time;
+  if (echo_time > send_time || has_other_link) return time;
   // The packet may have waited behind another request of the same instant.
   if (echo_time == send_time) return time + kPrimaryRequestInterval;
   // A queue or the copying relay is the likely cause, and that relay is replaced at no cost. The
