@@ -13,6 +13,7 @@
 #include "wire/beacon.h"
 #include "wire/call_list.h"
 #include "wire/ethernet_frame.h"
+#include "wire/fan_out_flows.h"
 #include "wire/frame_payload.h"
 #include "wire/hop_messages.h"
 #include "wire/packet_header.h"
@@ -157,7 +158,8 @@ constexpr auto kDecoders = std::to_array<void (*)(ByteView)>(
      check_hop_request,
      check_round_trip<decode_flow_report, encode_flow_report, kRelayTagSize>,
      [](ByteView input) { std::ignore = open_flow_report(input, {}, TimePoint{}); },
-     [](ByteView input) { std::ignore = open_hop_trailer(input, {}, LinkId{}); }});
+     [](ByteView input) { std::ignore = open_hop_trailer(input, {}, LinkId{}); },
+     [](ByteView input) { std::ignore = decode_fan_out_flows({.entries = input}); }});
 
 }  // namespace
 }  // namespace roamlink::fuzz

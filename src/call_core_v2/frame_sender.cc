@@ -233,9 +233,9 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
       needs.prefers_fan_out && links_.get_group_sender().get_router(primary.link).is_link_thin(now);
   const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);
   PacketHistory& history = get_stream(call.id).history;
-  // Two requests with single frames would start the talkspurt of a large group with a queue.
-  if (needs.has_many_listeners && now - history.send_time > kMaxRequestInterval)
-    history.announced_frame_count = encoding.frames_per_packet;
+  // A talkspurt's first frame does not wait, unless single frames would start it with a queue.
+  if (now - history.send_time > kMaxRequestInterval)
+    history.announced_frame_count = needs.has_many_listeners ? encoding.frames_per_packet : 1;
   if (ignores_packing) history.announced_frame_count = 1;
   const FramePlan plan = schedule_frame(waiting, primary, needs, encoding, history, now);
   if (plan.action == FramePlan::Action::kWait) {
