@@ -26,6 +26,8 @@ constexpr int kLatePacketCount = 2;
 constexpr Duration kMinPackingReportInterval = 200ms;
 // Direct frames that are overdue for longer than a burst of loss may go to a former NAT mapping.
 constexpr Duration kMappingCheckDelay = 60ms;
+// Between two challenges of a clock without bounds, while frames arrive.
+constexpr Duration kMinClockCheckInterval = 60ms;
 // A deadline margin that exceeds the usual one by less is not worth its bytes.
 constexpr Duration kMinReportedMarginExcess = 3ms;
 
@@ -128,6 +130,12 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
     is_frame_relayed_ = packet.relay.has_value();
     expect_next_packet(*newest_call, payload, now);
     count_late_packets(now);
+  }
+  // No frame is delivered before a round trip, and the route of these frames is known to work.
+  if (!clock_.is_bounded() && now >= clock_check_time_) {
+    clock_check_time_ = now + kMinClockCheckInterval;
+    if (const std::optional<PathId> path = paths_.find_return_path(packet, now))
+      builder_.mark_field(DueField::kChallenge, *path, Priority::kRecovery, now);
   }
   if (packet.source) {
     direct_path_ = reverse_path;

@@ -82,6 +82,7 @@ class FrameReceiver {
   TimePoint frame_time_ = kDistantPast;
   TimePoint state_timeout_ = kNever;
   TimePoint feedback_time_ = kNever;
+  TimePoint clock_check_time_ = kDistantPast;  ///< The earliest for the next challenge.
   TimePoint check_time_ = TimePoint::min();
 };
 

@@ -12,8 +12,11 @@ namespace {
 // The stream whose frame size defines the share.
 constexpr std::size_t kTypicalMinFrameSize = 20;
 constexpr std::size_t kTypicalMaxFrameSize = 80;
-// A listener of relayed frames reports once a second.
-constexpr Duration kMaxFeedbackAge = 2500ms;
+// Frames that arrive with no more slack are late after a small change of the clocks' offset.
+constexpr Duration kMarginalSlack = 8ms;
+// A few packets of a file or of checks cause a shorter queue, which packing does not remove.
+constexpr Duration kMinQueueDelay = 10ms;
+constexpr Duration kQueueMemory = 5s;
 // Frames do not move between direct paths for their delay alone more often than this.
 constexpr Duration kMinMoveInterval = 60s;
 // A link restarts its level only once another has failed for 300 ms. Until then, frames that have
@@ -109,13 +112,14 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
   }
   needs.has_failed_over = now < failover_end_time_;
+  needs.has_met_queue = now - queue_time_ < kQueueMemory;
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = now - late_time_ < kLateFrameMemory;
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   needs.has_many_listeners =
       needs.prefers_fan_out && links_.get_group_sender().has_many_listeners();
-  if (now - feedback_time_ <= kMaxFeedbackAge) needs.reported_slack = reported_slack_;
+  needs.reported_slack = reported_slack_;
   return needs;
 }
 
@@ -128,8 +132,9 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .frame_interval = interval,
           .min_frame_size = is_elastic ? get_frame_size(options.min_bitrate, interval) : frame_size,
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
-          .reported_slack = get_connection_needs(now).reported_slack,
+          .reported_slack = reported_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
+          .has_met_queue = now - queue_time_ < kQueueMemory,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && links_.get_group_sender().has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
@@ -140,12 +145,11 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   reported_margin_ = feedback.deadline_margin;
   if (feedback.packing_slack) {
     // One report may be of one delayed packet.
-    if (feedback.packing_slack == Duration{} && reported_slack_ == Duration{}) {
+    if (reported_slack_ && std::max(*feedback.packing_slack, *reported_slack_) <= kMarginalSlack) {
       const std::optional<PathSnapshot> primary = find_primary(now);
       if (primary && !primary->is_congested) late_time_ = now;
     }
     reported_slack_ = feedback.packing_slack;
-    feedback_time_ = now;
   }
   if (!feedback.reception) return;
   if (CallState* call = sessions_.calls.find_call(feedback.reception->call)) {
@@ -222,6 +226,7 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
     waiting.push_back(&frame);
   }
   if (waiting.empty()) return;
+  if (primary.queue_delay > kMinQueueDelay) queue_time_ = now;
   const StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
   const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);
   PacketHistory& history = get_stream(call.id).history;

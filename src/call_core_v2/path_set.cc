@@ -566,6 +566,15 @@ std::optional<PathId> PathSet::find_reverse_path(const IncomingPacket& packet) c
   return path == nullptr ? std::nullopt : std::optional(path->id);
 }
 
+std::optional<PathId> PathSet::find_return_path(const IncomingPacket& packet, TimePoint now) const {
+  if (!packet.relay) return find_reverse_path(packet);
+  for (const Path& path : table_.get_paths()) {
+    if (path.is_relayed() && path.link == packet.link && path.get_relay() == *packet.relay)
+      return path.id;
+  }
+  return find_reply_path(packet.link, now);
+}
+
 std::vector<PathStatus> PathSet::get_statuses(TimePoint now) const {
   const std::optional<PathId> active = find_control_path(now);
   std::vector<PathStatus> statuses;

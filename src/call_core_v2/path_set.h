@@ -117,6 +117,9 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<PathId> find_control_path(TimePoint now) const;
   /// Returns the path that leads back to the source of `packet`, if that is direct and known.
   [[nodiscard]] std::optional<PathId> find_reverse_path(const IncomingPacket& packet) const;
+  /// Returns the path that shares most with the route of `packet`, which may be relayed.
+  [[nodiscard]] std::optional<PathId> find_return_path(const IncomingPacket& packet,
+                                                       TimePoint now) const;
   [[nodiscard]] std::vector<PathStatus> get_statuses(TimePoint now) const;
   /// Returns when the peer, and not only a relay, last answered; or `kDistantPast`.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }

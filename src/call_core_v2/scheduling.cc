@@ -24,6 +24,10 @@ constexpr std::size_t kMaxPackedFrameSize = 200;
 // Packing leaves this much of the deadline for a queue, and this many times the jitter.
 constexpr Duration kPackingReserve = 6ms;
 constexpr double kPackingJitterFactor = 2.5;
+// The next second may have more jitter than that of the listener's report.
+constexpr Duration kReportedSlackReserve = 4ms;
+// Until the first report, for the transmission time and the error of the listener's clock.
+constexpr Duration kUnreportedSlackReserve = 10ms;
 // A frame that is this late for its packet has probably never been submitted.
 constexpr Duration kLateFrameMargin = 1500us;
 // A measured queue may consist of this many times the jitter.
@@ -110,6 +114,11 @@ class PathSelection {
       if (answered != nullptr) return answered;
       if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
+    // A preference is no reason to leave a working path for one that may not work.
+    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable &&
+        best->state != PathState::kUsable && get_health(*current) == get_health(*best)) {
+      return current;
+    }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
                          get_health(*current) <= Health::kShortage;
     const Duration margin = is_held ? kMaxFrameDeadline : kSwitchMargin;
@@ -159,6 +168,14 @@ class PathSelection {
     return find_best([&](const PathSnapshot& path) {
       return path.kind == PathKind::kRelayed && path.link == link &&
              path.far_end != primary.far_end && !is_suspect(path);
+    });
+  }
+
+  /// Returns the best direct path that has a lease and meets the deadline, or null.
+  [[nodiscard]] const PathSnapshot* find_direct_standby() const {
+    return find_best([&](const PathSnapshot& path) {
+      return path.kind != PathKind::kRelayed && path.state == PathState::kUsable &&
+             path.base_delay <= needs_.deadline;
     });
   }
 
@@ -301,6 +318,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
         standby->uplink.queue_delay < kLongQueueDelay)
       add_copy(selection.find_other_relay(primary, standby->id));
   }
+  // All relays may have failed.
+  if (is_recovering && primary.kind == PathKind::kRelayed && !primary.is_congested)
+    add_copy(selection.find_direct_standby());
   // A relay on the primary's own link reaches the listener's standby.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
@@ -315,7 +335,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
 /// Returns the part of the deadline that packing leaves unused. The fuller the link, the more a
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
-  if (primary.kind == PathKind::kLocal || !is_scarce(primary)) return kPackingReserve;
+  if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue)
+    return kPackingReserve;
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
 }
 
@@ -340,9 +361,12 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
-  const bool has_queue =
-      primary.is_congested && kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
-  if (needs.reported_slack && !has_queue) slack = std::min(slack, *needs.reported_slack);
+  const bool has_queue = primary.is_congested && needs.has_met_queue &&
+                         kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
+  if (!has_queue) {
+    slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
+                                 : slack - kUnreportedSlackReserve;
+  }
   return static_cast<std::uint8_t>(
       std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
 }

@@ -28,11 +28,13 @@ struct StreamNeeds {
   std::optional<Duration> reported_slack;
   bool is_emergency = false;
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
+  /// The frames have recently met a queue that is longer than a burst of other packets.
+  bool has_met_queue = false;
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
   /// The frames have recently left a direct path, and a lower cost alone does not move them again.
   bool has_moved = false;
-  /// The listener has found frames late that met no queue, so the estimates are too low.
+  /// The listener has found frames late or nearly so, although they met no queue.
   bool has_late_frames = false;
   /// The frames also go to other listeners, in shared packets if they take a relay.
   bool prefers_fan_out = false;

@@ -220,6 +220,12 @@ void Downlink::handle_report(const LinkReport& report, const Binding& binding,
                              const Context& context) {
   input_time_ = report_time_ = context.now;
   status_ = report.status;
+  // A step of the listener's clock looks like a queue to it, until a proof gives it a round trip.
+  if (binding.link == report.preferred_link && !report.is_from_other_source &&
+      binding.hop->contradicts_queue(status_.queue_delay)) {
+    status_.queue_delay = {};
+    request_proof(binding, context);
+  }
   for (const Binding* each : context.bindings) {
     LinkRank rank = std::max(each->hop->get_rank(), LinkRank::kOther);
     if (each->link == report.standby_link) rank = LinkRank::kStandby;

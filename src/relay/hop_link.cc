@@ -56,6 +56,7 @@ void HopLink::record_answer(TimePoint send_time) {
 
 void HopLink::record_rtt(Duration rtt, TimePoint now) {
   latest_rtt_ = rtt;
+  min_rtt_ = std::min(min_rtt_, rtt);
   if (rtt > base_rtt_ && now - base_rtt_time_ < kBaseRttLifetime) return;
   base_rtt_ = rtt;
   base_rtt_time_ = now;
@@ -99,6 +100,10 @@ bool HopLink::needs_report(bool is_due, TimePoint now) const {
 
 bool HopLink::has_report_timed_out(TimePoint now) const {
   return now - latest_rtt_ - kAnswerMargin >= first_request_time_;
+}
+
+bool HopLink::contradicts_queue(Duration queue_delay) const {
+  return min_rtt_ <= latest_rtt_ && queue_delay > latest_rtt_ - min_rtt_ + kAnswerMargin;
 }
 
 bool HopLink::try_start_proof_request(TimePoint now) {

@@ -65,6 +65,8 @@ class HopLink {
   /// Returns whether the next media must request a report, given that one `is_due` or not.
   [[nodiscard]] bool needs_report(bool is_due, TimePoint now) const;
   [[nodiscard]] bool has_report_timed_out(TimePoint now) const;
+  /// Returns whether the latest round trip was too fast to have met a queue of `queue_delay`.
+  [[nodiscard]] bool contradicts_queue(Duration queue_delay) const;
   /// Returns false if the last proof request is too recent for another.
   bool try_start_proof_request(TimePoint now);
 
@@ -93,6 +95,7 @@ class HopLink {
   TimePoint proof_request_time_ = kDistantPast;
   Duration base_rtt_ = kInitialRtt;
   Duration latest_rtt_ = kInitialRtt;
+  Duration min_rtt_ = Duration::max();  ///< Unlike `base_rtt_`, it never rises within a queue.
   TimePoint base_rtt_time_ = kDistantPast;
   TimePoint echo_time_ = kDistantPast;
   Duration echo_age_{};
