@@ -319,8 +319,10 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
       add_copy(selection.find_other_relay(primary, standby->id));
   }
   // All relays may have failed.
-  if (is_recovering && primary.kind == PathKind::kRelayed && !primary.is_congested)
+  if (is_recovering && primary.kind == PathKind::kRelayed && !primary.is_congested &&
+      !needs.prefers_fan_out) {
     add_copy(selection.find_direct_standby());
+  }
   // A relay on the primary's own link reaches the listener's standby.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&

@@ -203,6 +203,26 @@ TEST_F(SelectPathsTest, TakesAContendedDirectPathOnlyIfTheRelayHasNoSlack) {
   EXPECT_EQ(update_plan().primary, kWifiDirect);
 }
 
+TEST_F(SelectPathsTest, SuspectRelayHasACopyOnALeasedDirectPath) {
+  add_direct_path(PathKind::kDirect);
+  get_path(kWifiDirect).is_contended = true;
+  suspect_primary();
+  update_plan();
+  EXPECT_EQ(plan_.primary, kWifiFirstRelay);
+  EXPECT_THAT(plan_.copies, testing::Contains(kWifiDirect));
+}
+
+TEST_F(SelectPathsTest, WorkingDirectPathYieldsOnlyToARelayThatHasAnswered) {
+  add_direct_path(PathKind::kDirect);
+  update_plan();
+  get_path(kWifiDirect).is_contended = true;
+  update_plan();
+  EXPECT_EQ(plan_.primary, kWifiDirect);
+  record_answer(kWifiFirstRelay, kNow);
+  update_plan();
+  EXPECT_EQ(plan_.primary, kWifiFirstRelay);
+}
+
 TEST(SelectEncodingTest, PairsThenShrinksThenPacksThree) {
   struct Row {
     float level;
@@ -220,7 +240,9 @@ TEST(SelectEncodingTest, PairsThenShrinksThenPacksThree) {
                                          {0, 120ms, 1, 20}}) {
     PathSnapshot path = make_path({}, kWifi, {}, row.base_delay);
     path.level = row.level;
-    const Encoding encoding = select_encoding(path, kElasticNeeds, {});
+    StreamNeeds needs = kElasticNeeds;
+    needs.reported_slack = needs.deadline - row.base_delay;
+    const Encoding encoding = select_encoding(path, needs, {});
     EXPECT_EQ(encoding.frames_per_packet, row.frames_per_packet) << row.level;
     EXPECT_EQ(encoding.target_frame_size, row.frame_size) << row.level;
   }
@@ -230,9 +252,22 @@ TEST(SelectEncodingTest, PacksMoreAsTheLinkFills) {
   PathSnapshot path = make_path({}, kWifi, {}, 70ms);
   EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 1);
   path.is_congested = true;
-  EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 2);
+  EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 1);
+  StreamNeeds needs = kElasticNeeds;
+  needs.has_met_queue = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
   path.queue_delay = 30ms;
-  EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 3);
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 3);
+}
+
+TEST(SelectEncodingTest, KeepsALargerReserveUntilTheListenerReports) {
+  const PathSnapshot path = make_path({}, kWifi, {}, 64ms);
+  StreamNeeds needs = kElasticNeeds;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  needs.reported_slack = 21ms;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  needs.reported_slack = 30ms;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
 TEST(SelectEncodingTest, SpendsOnlyTheReportedSlack) {
