@@ -88,7 +88,8 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
                                                          : kMinPackingReportInterval);
     feedback_time_ = now;
   }
-  if (clock_.needs_round_trip(timing.expiry_time - now)) check_time_ = now;
+  if (clock_.needs_round_trip(timing.expiry_time - now) || clock_.is_drift_critical(slack))
+    check_time_ = now;
   feedback_time_ = std::min(feedback_time_, get_report_time(*call));
   return call;
 }

@@ -35,6 +35,8 @@ constexpr Duration kPollDuration = 10s;
 constexpr Duration kMappingInterval = 300ms;
 constexpr Duration kContendedMappingInterval = 2s;
 
+// A decrease of the forwarded rate shows in the delay after about this long.
+constexpr Duration kFeedbackInterval = 100ms;
 // Lets a shortage that neighbors have caused end after they fall silent.
 constexpr Duration kForwardingMemory = 2s;
 
@@ -125,7 +127,7 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   if (is_first && extra_delay > known.threshold)
     uplink.steps.start_step(send_time, extra_delay, known.jitter);
   if (!adopt_longer_route(extra_delay, uplink.steps.get_step_time(), now)) return;
-  uplink_ = LinkEstimator();
+  uplink_.restart_route();
   uplinks_.clear();
 }
 
@@ -152,8 +154,13 @@ Duration LinkMonitor::estimate_uplink_queue(const Uplink& uplink, Duration rtt,
 
 void LinkMonitor::add_uplink_sample(TimePoint send_time, Duration extra_delay, bool has_voice,
                                     TimePoint now) {
-  if (uplink_.add_sample({send_time, now, extra_delay, has_voice})) feedback_.decrease_time = now;
-  if (extra_delay <= uplink_.get_limit(now).threshold)
+  const bool has_decreased = uplink_.add_sample({send_time, now, extra_delay, has_voice});
+  const LinkLimit limit = uplink_.get_limit(now);
+  // A level of 0 falls no further, but the traffic that a gateway forwards can.
+  if (has_decreased ||
+      (limit.queue_delay > limit.threshold && now - feedback_.decrease_time >= kFeedbackInterval))
+    feedback_.decrease_time = now;
+  if (extra_delay <= limit.threshold)
     feedback_.timely_time = std::max(feedback_.timely_time, send_time);
 }
 
@@ -169,7 +176,7 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
     request_reports(now);
   if (adopt_longer_route(arrival.extra_delay, downlink_.get_step_time(), now)) {
-    downlink_ = LinkEstimator();
+    downlink_.restart_route();
     for (RelayStream& each : streams_) each.restart_baseline();
   }
   if (!has_voice) return;

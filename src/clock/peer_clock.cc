@@ -324,6 +324,12 @@ bool PeerClock::needs_round_trip(Duration slack) const {
          (may_improve || arrival_time_ - round_trip_time_ > kMinRoundTripInterval);
 }
 
+bool PeerClock::is_drift_critical(Duration slack) const {
+  const Duration age = arrival_time_ - round_trip_time_;
+  return age > kMinRoundTripInterval &&
+         slack < std::min(DriftRange{}.get_change(age).upper, kDelayJitter);
+}
+
 bool PeerClock::needs_report(TimePoint now) const {
   const bool is_urgent =
       reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;

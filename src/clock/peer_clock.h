@@ -67,6 +67,9 @@ class PeerClock {
   /// Returns whether the receiver should start a round trip, after the last inbound packet carried
   /// a frame with `slack` until its expiry. `slack` is negative for a dropped frame.
   [[nodiscard]] bool needs_round_trip(Duration slack) const;
+  /// Returns whether drift may have widened the margin by more than `slack` since the last round
+  /// trip. The answer to a new one then arrives before the margin makes such frames late.
+  [[nodiscard]] bool is_drift_critical(Duration slack) const;
   /// Returns whether a request that is sent at `now` should ask for the peer's report.
   [[nodiscard]] bool needs_report(TimePoint now) const;
 

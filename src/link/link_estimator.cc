@@ -149,6 +149,12 @@ void LinkEstimator::restart_level(TimePoint now) {
   files_.restart_rate(now);
 }
 
+void LinkEstimator::restart_route() {
+  LinkEstimator restarted(rules_);
+  restarted.queue_.copy_jitter(queue_);
+  *this = restarted;
+}
+
 LinkLimit LinkEstimator::get_limit(TimePoint now) const {
   const bool is_fresh = queue_.is_fresh(now);
   const bool is_silent = now - voice_time_ > kMaxSampleAge;

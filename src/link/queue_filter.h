@@ -14,6 +14,11 @@ class QueueFilter {
   /// Returns whether the sample is above the threshold, and not known to belong to a stall.
   bool add_sample(TimePoint send_time, Duration extra_delay, TimePoint now);
 
+  void copy_jitter(const QueueFilter& other) {
+    jitter_ = other.jitter_;
+    jitter_sample_count_ = other.jitter_sample_count_;
+  }
+
   [[nodiscard]] bool is_fresh(TimePoint now) const {
     return now - sample_time_ <= kMaxSampleAge + queue_delay_;
   }

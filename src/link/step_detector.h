@@ -16,7 +16,8 @@ class StepDetector {
   void add_sample(TimePoint send_time, Duration extra_delay, Duration jitter) {
     const Duration previous_delay = std::exchange(last_delay_, extra_delay);
     const Duration tolerance = std::max(kMinTolerance, kJitterFactor * jitter);
-    if (extra_delay - previous_delay > kMinStep && previous_delay <= tolerance) {
+    if (extra_delay - previous_delay > std::max(kMinStep, tolerance) &&
+        previous_delay <= tolerance) {
       start_step(send_time, extra_delay, jitter);
     } else if (step_ && std::chrono::abs(extra_delay - step_->delay) > step_->tolerance) {
       step_.reset();
