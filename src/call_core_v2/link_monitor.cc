@@ -37,6 +37,8 @@ constexpr Duration kContendedMappingInterval = 2s;
 
 // A decrease of the forwarded rate shows in the delay after about this long.
 constexpr Duration kFeedbackInterval = 100ms;
+// The bursts of forwarded packets raise the measured jitter, and the threshold with it.
+constexpr Duration kMaxFeedbackThreshold = 12ms;
 // Lets a shortage that neighbors have caused end after they fall silent.
 constexpr Duration kForwardingMemory = 2s;
 
@@ -157,8 +159,8 @@ void LinkMonitor::add_uplink_sample(TimePoint send_time, Duration extra_delay, b
   const bool has_decreased = uplink_.add_sample({send_time, now, extra_delay, has_voice});
   const LinkLimit limit = uplink_.get_limit(now);
   // A level of 0 falls no further, but the traffic that a gateway forwards can.
-  if (has_decreased ||
-      (limit.queue_delay > limit.threshold && now - feedback_.decrease_time >= kFeedbackInterval))
+  if (has_decreased || (limit.queue_delay > std::min(limit.threshold, kMaxFeedbackThreshold) &&
+                        now - feedback_.decrease_time >= kFeedbackInterval))
     feedback_.decrease_time = now;
   if (extra_delay <= limit.threshold)
     feedback_.timely_time = std::max(feedback_.timely_time, send_time);
@@ -356,8 +358,8 @@ LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
                         .takes_copies = takes_copies_,
                         .move_time = move_time_};
   snapshot.cost = compute_cost(snapshot, now);
-  if (now - forwarding_time_ < kForwardingMemory)
-    snapshot.uplink.level = std::max(snapshot.uplink.level, 0.F);
+  snapshot.is_forwarding = now - forwarding_time_ < kForwardingMemory;
+  if (snapshot.is_forwarding) snapshot.uplink.level = std::max(snapshot.uplink.level, 0.F);
   return snapshot;
 }
 

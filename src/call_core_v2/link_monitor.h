@@ -22,6 +22,7 @@ struct LinkSnapshot {
   Duration base_delay{};  ///< One way, to the nearest home.
   Duration cost{};        ///< `base_delay` with the queue, the jitter and the penalties.
   bool takes_copies = false;
+  bool is_forwarding = false;  ///< It carries the media of neighbors, for which this is a gateway.
   TimePoint move_time = kDistantPast;  ///< Of the last new address or failover onto the link.
 };
 

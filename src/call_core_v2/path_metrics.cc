@@ -278,6 +278,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
 
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);
+    snapshot.shares_gateway_uplink = link.is_forwarding;
     snapshot.is_congested |= peer.is_congested;
     snapshot.is_contended = is_contended(now);
   }

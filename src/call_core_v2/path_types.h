@@ -54,6 +54,7 @@ struct PathSnapshot {
   bool has_shortage = false;
   /// Relayed, from a link on which no relay has answered yet, as on a LAN without servers.
   bool is_speculative = false;
+  bool shares_gateway_uplink = false;  ///< See `LinkSnapshot::is_forwarding`.
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.
   /// The worst of the uplink, the path and the peer's downlink.

@@ -23,6 +23,8 @@ constexpr std::uint8_t kMaxFramesPerPacket = 3;
 constexpr std::size_t kMaxPackedFrameSize = 200;
 // Packing leaves this much of the deadline for a queue, and this many times the jitter.
 constexpr Duration kPackingReserve = 6ms;
+// A gateway leaves this much, because its neighbors cause such a queue before they are limited.
+constexpr Duration kGatewayPackingReserve = 50ms;
 constexpr double kPackingJitterFactor = 2.5;
 // The next second may have more jitter than that of the listener's report.
 constexpr Duration kReportedSlackReserve = 4ms;
@@ -337,6 +339,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
 /// Returns the part of the deadline that packing leaves unused. The fuller the link, the more a
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
+  if (primary.shares_gateway_uplink) return kGatewayPackingReserve;
   if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue)
     return kPackingReserve;
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};

@@ -44,6 +44,18 @@ TEST(PeerClockTest, HandshakeBoundsTheAgeBeforeTheFirstRoundTrip) {
   EXPECT_TRUE(pair.clock.needs_round_trip(10ms));
 }
 
+TEST(PeerClockTest, DriftIsCriticalOnceItMayExceedTheSlack) {
+  ClockPair pair;
+  pair.exchange_packets(80ms, 80ms);
+  pair.now += 5s;
+  pair.receive_packet(80ms);
+  EXPECT_FALSE(pair.clock.is_drift_critical(2ms));
+  pair.now += 10s;
+  pair.receive_packet(80ms);
+  EXPECT_TRUE(pair.clock.is_drift_critical(2ms));
+  EXPECT_FALSE(pair.clock.is_drift_critical(20ms));
+}
+
 TEST(PeerClockTest, QueueThatDistortsEveryRoundTripIsNoBaseDelay) {
   for (const RouteBaseline& baseline :
        {RouteBaseline{.max_base_delay = 50ms}, RouteBaseline{.max_inbound_excess = 90ms}}) {

@@ -52,6 +52,15 @@ class LinkEstimatorTest : public testing::Test {
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
+TEST_F(LinkEstimatorTest, NewRouteKeepsTheJitter) {
+  send_packets(5s, {}, 30ms);
+  const Duration threshold = get_limit().threshold;
+  ASSERT_GT(threshold, 15ms);
+  estimator_.restart_route();
+  EXPECT_EQ(get_limit().threshold, threshold);
+  EXPECT_FALSE(get_limit().is_congested);
+}
+
 TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
   EXPECT_EQ(get_limit().level, 0);
   send_packets(5100ms);
