@@ -192,7 +192,7 @@ void Channel::Implementation::assess_delays(TimePoint now) {
 
 bool Channel::Implementation::needs_direct_standby(TimePoint now) const {
   const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
-  if (links.empty() || !is_talking(now)) return false;
+  if (links.empty() || !is_talking(now) || links_.is_crew_moving()) return false;
   const v2::LinkSnapshot& link = links.front();
   return link.uplink.is_fresh && !link.uplink.is_congested && !link.downlink.is_congested &&
          now - link.move_time >= v2::kMeasuredMoveAge;
@@ -243,6 +243,7 @@ v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
   return {.has_sessions = has_sessions(),
           .needs_path = has_frames(now) || is_connecting(),
           .lacks_path = lacks_path(now),
+          .is_crew_moving = links_.is_crew_moving(),
           .check = get_check_priority(now),
           .reply_path = reply_path_};
 }

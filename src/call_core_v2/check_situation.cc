@@ -26,7 +26,7 @@ CheckSituation assess_situation(const PathTable& table, const PathMetrics& metri
   situation.had_media = demand.has_media() || now - demand.media_time < kMediaMemory;
   if (demand.activity == Activity::kTalking && primary != nullptr && primary->is_in_doubt()) {
     situation.doubt_time = primary->suspect_time;
-    if (!metrics.is_link_congested(primary->link))
+    if (!metrics.is_link_congested(primary->link) && !metrics.is_crew_moving())
       situation.search_time = primary->suspect_time + 2 * kRescueDelay;
   }
 

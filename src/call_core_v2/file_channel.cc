@@ -13,9 +13,6 @@ namespace {
 
 /// Files keep yielding for this long after a frame, so that a reply does not meet their queue.
 constexpr Duration kMaxTalkPause = 1s;
-/// A device with this many peers is in a crew, whose phones usually share a cell. Learning that
-/// from queues takes three of them, and each interrupts the calls of the others.
-constexpr std::size_t kMinCrewPeerCount = 3;
 /// A path is in use for this long after a file packet.
 constexpr Duration kUsageTime = 2s;
 /// A relay that did not deliver to a link of the peer is the last choice for this long.
@@ -106,7 +103,7 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
-    path.is_link_shared = links_.has_calls() && links_.get_connection_count() >= kMinCrewPeerCount;
+    path.is_link_shared = links_.is_in_crew();
     path.serves_calls = path.is_link_shared || silence < kContentionMemory;
     path.limits_voice = option.has_shortage && silence < kMaxTalkPause;
     path.move_time = links_.find_snapshot(path.local_link)->move_time;
@@ -129,8 +126,7 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
   if (option.is_congested && silence < kMaxTalkPause)
     return FileAllowance::kMinBytesPerS / path_count;
   // A device on its own has no crowd to wait for after a move, and an outlier is no queue.
-  const bool may_be_idle =
-      !option.is_congested && links_.get_connection_count() < kMinCrewPeerCount;
+  const bool may_be_idle = !option.is_congested && !links_.is_in_crew();
   if (option.is_local || !allowance || may_be_idle) return std::nullopt;
   return *allowance / path_count;
 }

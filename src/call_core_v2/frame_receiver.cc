@@ -151,7 +151,10 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
 TimePoint FrameReceiver::get_report_time(const CallState& call) const {
   const Cadence& cadence = call.receive_cadence;
   if (!cadence.is_in_talkspurt()) return cadence.get_frame_time();
-  return std::max(call.report_time + kReceptionInterval, cadence.get_frame_time());
+  const bool saves_bytes =
+      is_frame_relayed_ && (links_.is_crew_moving() || links_.get_downlink_status().is_congested);
+  return std::max(call.report_time + (saves_bytes ? 2 : 1) * kReceptionInterval,
+                  cadence.get_frame_time());
 }
 
 CallState* FrameReceiver::find_unreported_call() const {

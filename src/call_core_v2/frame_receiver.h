@@ -11,9 +11,9 @@ namespace roamlink::v2 {
 
 /// Passes the peer's frames to their calls, and returns feedback.
 ///
-/// A relay reports on the frames that it forwards, so those get feedback only once a second. Frames
-/// on a direct path get it on request, and within 200 ms. Both get it at the end of a talkspurt,
-/// and once when the next frame is overdue.
+/// A relay reports on the frames that it forwards, so those get feedback only once a second, or
+/// half as often on a crowded link. Frames on a direct path get it on request, and within 200 ms.
+/// Both get it at the end of a talkspurt, and once when the next frame is overdue.
 class FrameReceiver {
  public:
   FrameReceiver(const CoreContext& context, const Channel::Sessions& sessions, LinkTable& links,

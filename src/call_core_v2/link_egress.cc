@@ -29,6 +29,8 @@ constexpr double kSetupSize = 500;
 // After a move, the link is left to the calls of all devices that have moved to it.
 constexpr Duration kUpkeepPause = 2s;
 constexpr Duration kExplorationPause = 10s;
+// Per connection. The pauses of all devices that have moved end within a few seconds.
+constexpr Duration kContendedExplorationTimePerByte = 200ms;
 // The end of a congestion is not known in advance.
 constexpr Duration kCongestionCheckInterval = 1s;
 
@@ -86,7 +88,8 @@ TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
     case Priority::kExploration:
       if (monitor_.is_uplink_congested(now)) return now + kCongestionCheckInterval;
       return std::max({upkeep_budget_.get_available_time(upkeep_budget_.get_capacity() / 2, now),
-                       monitor_.get_move_time() + kExplorationPause, pause_end_time_});
+                       monitor_.get_move_time() + kExplorationPause, pause_end_time_,
+                       exploration_time_});
     default:
       return now;
   }
@@ -98,8 +101,13 @@ void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now
     case Priority::kRecovery:
       return recovery_budget_.consume(byte_count * (monitor_.is_uplink_congested(now) ? 2 : 1),
                                       now);
-    case Priority::kUpkeep:
     case Priority::kExploration:
+      if (monitor_.get_snapshot(now).uplink.is_contended) {
+        exploration_time_ = now + static_cast<int>(size) * kContendedExplorationTimePerByte /
+                                      std::max(static_cast<int>(connection_count_), 1);
+      }
+      [[fallthrough]];
+    case Priority::kUpkeep:
       return upkeep_budget_.consume(byte_count, now);
     case Priority::kFile:
       return monitor_.record_file_bytes(size, now);

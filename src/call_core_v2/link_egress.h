@@ -83,6 +83,7 @@ class LinkEgress {
   TokenBucket upkeep_budget_;
   std::size_t connection_count_ = 0;
   TimePoint pause_end_time_ = kDistantPast;
+  TimePoint exploration_time_ = kDistantPast;  ///< The earliest on a contended link.
   TimePoint next_timeout_ = kNever;
 };
 

@@ -224,6 +224,11 @@ void LinkMonitor::handle_move(bool has_calls, TimePoint now) {
   request_reports(now);
 }
 
+void LinkMonitor::handle_standby_failure(TimePoint now) {
+  uplink_.start_settling(now);
+  downlink_.start_settling(now);
+}
+
 void LinkMonitor::record_file_bytes(std::size_t size, TimePoint now) {
   uplink_.record_file_bytes(size, now);
 }
@@ -262,9 +267,9 @@ void LinkMonitor::advance(TimePoint other_send_time, TimePoint now) {
     proof_need_ = ProofNeed::kAllRelays;
 }
 
-std::optional<DueReport> LinkMonitor::poll_report(TimePoint now) {
+std::optional<DueReport> LinkMonitor::poll_report(bool has_standby, TimePoint now) {
   for (RelayStream& stream : streams_) {
-    if (std::optional<DueReport> report = stream.poll_report(now)) return report;
+    if (std::optional<DueReport> report = stream.poll_report(has_standby, now)) return report;
   }
   return std::nullopt;
 }

@@ -63,6 +63,8 @@ class LinkMonitor {
   /// The link has a new address, or has replaced a failed one. With `has_calls`, the budgets start
   /// low, because other devices may be moving too.
   void handle_move(bool has_calls, TimePoint now);
+  /// Another link of the device has failed, so the devices that preferred it may be moving here.
+  void handle_standby_failure(TimePoint now);
   void record_file_bytes(std::size_t size, TimePoint now);
   /// The device has forwarded a neighbor's media on the link. That yields before the device's own
   /// calls, so the uplink has no shortage meanwhile.
@@ -85,7 +87,7 @@ class LinkMonitor {
   /// `other_send_time` is the newest `get_evidence_time` of the other links. `now` is the time of
   /// the InputClock.
   void advance(TimePoint other_send_time, TimePoint now);
-  [[nodiscard]] std::optional<DueReport> poll_report(TimePoint now);
+  [[nodiscard]] std::optional<DueReport> poll_report(bool has_standby, TimePoint now);
   /// `is_only_link` says that no other link can carry calls.
   [[nodiscard]] ProofNeed poll_proof_need(bool is_only_link, TimePoint now);
   /// Excludes `get_report_time`.

@@ -60,6 +60,7 @@ void LinkTable::update_link(LinkId id, const LinkConfig& config, TimePoint now) 
 }
 
 void LinkTable::remove_link(LinkId id, TimePoint now) {
+  if (!find_link(id)->monitor.get_health().has_failed()) handle_link_failure(*find_link(id), now);
   groups_.remove_link(id);
   std::erase(links_, find_link(id));
   std::erase(local_links_, find_link(id));
@@ -158,6 +159,12 @@ void LinkTable::update_incumbent(TimePoint now) {
   snapshots_.front() = get_monitor(*incumbent_).get_snapshot(now);
 }
 
+void LinkTable::handle_link_failure(const MonitoredLink& link, TimePoint now) {
+  // `update_incumbent` handles the failure of the preferred link.
+  if (is_in_crew() && link.monitor.has_reached_pool() && link.get_id() != selection_.preferred_link)
+    get_monitor(selection_.preferred_link).handle_standby_failure(now);
+}
+
 bool LinkTable::holds_reports(const MonitoredLink& link) const {
   return link.get_id() != selection_.preferred_link &&
          find_link(selection_.preferred_link)->monitor.get_health().awaits_packet();
@@ -173,14 +180,16 @@ std::optional<LinkId> LinkTable::find_other_link(LinkId id) const {
 
 void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
   const LinkId id = link.get_id();
-  while (const std::optional<DueReport> due = link.monitor.poll_report(now)) {
+  const std::optional<LinkId> standby = find_other_link(id);
+  const bool has_standby = standby && !get_monitor(*standby).get_health().has_failed();
+  while (const std::optional<DueReport> due = link.monitor.poll_report(has_standby, now)) {
     LinkReport report{.echo = due->echo,
                       .echo_age = due->echo_age,
                       .status = get_downlink_status(),
                       .preferred_link = selection_.preferred_link,
                       .standby_link = selection_.standby_link,
-                      .is_overdue = due->is_overdue};
-    const std::optional<LinkId> other = due->uses_other_link ? find_other_link(id) : std::nullopt;
+                      .is_overdue = due->is_overdue && standby};
+    const std::optional<LinkId> other = due->uses_other_link ? standby : std::nullopt;
     if (other) context_.directory.send_link_report(id, *other, due->relay, report);
     // The relay ignores a second report of the same age, and this one may show a new NAT mapping.
     if (other) report.echo_age += 1ms;
@@ -221,7 +230,9 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
         other_send_time = std::max(other_send_time, other->monitor.get_evidence_time());
     }
     link->monitor.handle_reachability(context_.directory.get_reachability(link->get_id()));
+    const bool had_failed = link->monitor.get_health().has_failed();
     link->monitor.advance(other_send_time, context_.input_clock.get_time(now));
+    if (!had_failed && link->monitor.get_health().has_failed()) handle_link_failure(*link, now);
   }
   update_ranking(now);
   for (MonitoredLink* link : links_) {

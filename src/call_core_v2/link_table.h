@@ -47,6 +47,15 @@ class LinkTable {
   [[nodiscard]] DownlinkStatus get_downlink_status() const;
   /// Returns whether any connection of the device had a call at the last `advance`.
   [[nodiscard]] bool has_calls() const { return has_calls_; }
+  /// Returns whether the device has calls and so many peers that it is probably in a crew. A crew's
+  /// phones usually share a cell, and learning that from queues interrupts their calls.
+  [[nodiscard]] bool is_in_crew() const {
+    return has_calls_ && connection_count_ >= kMinCrewPeerCount;
+  }
+  /// Returns whether the crew's other phones may still be moving to the preferred link.
+  [[nodiscard]] bool is_crew_moving() const {
+    return is_in_crew() && !snapshots_.empty() && snapshots_.front().uplink.is_settling;
+  }
   /// Precondition of these three: the link exists.
   [[nodiscard]] LinkMonitor& get_monitor(LinkId link) { return find_link(link)->monitor; }
   [[nodiscard]] LinkEgress& get_egress(LinkId link) { return find_link(link)->egress; }
@@ -107,6 +116,8 @@ class LinkTable {
   [[nodiscard]] TimePoint get_advance_time() const { return advance_time_; }
 
  private:
+  static constexpr std::size_t kMinCrewPeerCount = 3;
+
   /// The part of link reports whose change the relays must hear soon.
   struct Selection {
     LinkId preferred_link{};
@@ -119,6 +130,8 @@ class LinkTable {
   void update_ranking(TimePoint now);
   /// Makes the preferred link the incumbent, unless the incumbent may have lost only a few packets.
   void update_incumbent(TimePoint now);
+  /// `link` has failed or is being removed.
+  void handle_link_failure(const MonitoredLink& link, TimePoint now);
   /// Returns whether the reports of `link` wait for the preferred link to receive or to fail.
   [[nodiscard]] bool holds_reports(const MonitoredLink& link) const;
   /// Returns the best link other than `id` that is not known to have failed.

@@ -177,7 +177,8 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   };
   // Time is short in the first retry of a keepalive and at the end of a hold; see
   // `kKeepaliveInterval`. Those attempts go through all relays of the peer at once.
-  const bool is_wide = (index == 1 && priority == Priority::kUpkeep) ||
+  // While a crew moves, a failed link explains the lost keepalives of half of its connections.
+  const bool is_wide = (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving) ||
                        (!demand.needs_path && now - get_evidence_time() >= kFinalSearchAge);
   const std::size_t relay_count = is_wide ? kHomeServerCount : 1;
   const auto mark_path = [&](std::optional<PathId> each) {

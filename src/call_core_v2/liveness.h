@@ -21,6 +21,7 @@ class Liveness {
     bool has_sessions = false;
     bool needs_path = false;  ///< A frame or a new call is waiting.
     bool lacks_path = false;  ///< No link is up, or no path takes the frames that are submitted.
+    bool is_crew_moving = false;  ///< See LinkTable.
     /// The priority of a check for state or for the clock, if one is needed.
     std::optional<Priority> check;
     /// The way back to a challenge that has just arrived.

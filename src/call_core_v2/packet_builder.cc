@@ -340,9 +340,11 @@ ByteView PacketBuilder::seal_frames(const VoicePacket& packet, std::size_t fallb
   RealtimePayload payload{
       .requests_feedback = requests_feedback,
       .precedes_pair = packet.next_interval > call.send_cadence.get_interval() * 3 / 2};
+  const std::size_t first_index =
+      packet.has_local_repeats && path.kind != PathKind::kLocal ? packet.repeated_count : 0;
   for (const PendingFrame& frame : frames_.get_frames()) {
     const std::uint64_t index = frame.sequence - packet.first_sequence;
-    if (frame.call != packet.call || index >= packet.frame_count) continue;
+    if (frame.call != packet.call || index < first_index || index >= packet.frame_count) continue;
     payload.frames.push_back(
         make_voice_frame(frame, call.entry.number, index < fallback_count, now));
     payload.has_full_sequences |= call.rate.needs_full_sequence(frame.sequence);
@@ -446,6 +448,7 @@ bool PacketBuilder::queue_frames(const Frames& frames, PathId primary,
                     .frame_count = static_cast<std::uint16_t>(count),
                     .repeated_count =
                         static_cast<std::uint16_t>(std::max(frames.repeated_count, begin) - begin),
+                    .has_local_repeats = primary_path->kind == PathKind::kLocal,
                     .next_interval = frames.next_interval,
                     .deadline = frames.frames[begin + count - 1]->deadline});
     is_sent |= send_voice_packet(packet, *primary_path, &*primary_path, now);

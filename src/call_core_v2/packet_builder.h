@@ -111,6 +111,8 @@ class PacketBuilder final : public PacketSource {
     std::uint64_t first_sequence = 0;
     std::uint16_t frame_count = 0;
     std::uint16_t repeated_count = 0;
+    bool has_local_repeats =
+        false;  ///< They cover the loss of a LAN or mesh, and take no other path.
     Duration next_interval{};
     TimePoint deadline;  ///< Of the last frame.
     absl::InlinedVector<PathId, 4> paths;

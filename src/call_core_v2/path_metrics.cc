@@ -86,7 +86,7 @@ bool PathMetrics::is_contended(TimePoint now) const {
 }
 
 bool PathMetrics::is_crowded(TimePoint now) const {
-  return get_peer_status(now).is_congested ||
+  return get_peer_status(now).is_congested || links_.is_crew_moving() ||
          std::ranges::any_of(links_.get_snapshots(), [now](const LinkSnapshot& link) {
            return link.role <= LinkRole::kStandby && link.state == LinkState::kUp &&
                   (link.uplink.is_congested || link.downlink.is_congested ||
@@ -97,6 +97,8 @@ bool PathMetrics::is_crowded(TimePoint now) const {
 
 bool PathMetrics::is_known_uncrowded(LinkId link, TimePoint now) const {
   const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  // The peer's level is below 1 while its link settles.
+  if (links_.is_in_crew() && get_peer_status(now).level < 1) return false;
   return snapshot != nullptr && !is_crowded(now) &&
          snapshot->uplink.voice_duration + snapshot->downlink.voice_duration >= kMinVoiceDuration;
 }

@@ -52,13 +52,13 @@ auto rank_control_path(const PathSnapshot& path) {
 /// if it is congested and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
-  if (own == links.end() || !(own->downlink.is_congested || own->downlink.is_settling))
-    return kPrimaryRequestInterval;
+  if (own == links.end()) return kPrimaryRequestInterval;
+  const bool is_congested = own->uplink.is_congested || own->downlink.is_congested;
+  if (!is_congested && !own->downlink.is_settling) return kPrimaryRequestInterval;
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby || !own->downlink.is_congested ? 2 * kPrimaryRequestInterval
-                                                    : kMaxRequestInterval;
+  return has_standby || !is_congested ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
 }
 
 }  // namespace
@@ -327,7 +327,9 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   if (path == nullptr) return false;
   if (!path->traffic) return true;
   Duration interval = kMaxRequestInterval;
-  if (path->state != PathState::kUsable) {
+  // A relay that cannot deliver resumes by itself, so frequent reports would not shorten the gap.
+  const bool is_answered = path->is_relayed() && path->answer_time >= path->suspect_time;
+  if (path->state != PathState::kUsable && !is_answered) {
     interval = kPrimaryRequestInterval;
   } else if (!path->is_relayed()) {
     interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt);

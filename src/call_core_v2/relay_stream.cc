@@ -53,7 +53,7 @@ void RelayStream::request_report(TimePoint now) {
       std::min(report_time_, std::max(now, last_report_time_ + kMinChangeReportInterval));
 }
 
-std::optional<DueReport> RelayStream::poll_report(TimePoint now) {
+std::optional<DueReport> RelayStream::poll_report(bool has_standby, TimePoint now) {
   if (now < report_time_) return std::nullopt;
   report_time_ = kNever;
   last_report_time_ = now;
@@ -62,7 +62,11 @@ std::optional<DueReport> RelayStream::poll_report(TimePoint now) {
   // The report over the link itself shows the relay a new NAT mapping.
   report.uses_own_link = *overdue_report_count_ == 0;
   report.is_overdue = report.uses_other_link = true;
-  if (++*overdue_report_count_ < kOverdueReportCount) report_time_ = now + kOverdueReportInterval;
+  if (!has_standby) {
+    overdue_report_count_.reset();
+  } else if (++*overdue_report_count_ < kOverdueReportCount) {
+    report_time_ = now + kOverdueReportInterval;
+  }
   return report;
 }
 

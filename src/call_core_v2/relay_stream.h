@@ -49,7 +49,9 @@ class RelayStream {
 
   /// Schedules a report soon, because its content has changed. An idle stream needs none.
   void request_report(TimePoint now);
-  [[nodiscard]] std::optional<DueReport> poll_report(TimePoint now);
+  /// Without a working standby, the relay cannot fail over, so one report says that voice is
+  /// overdue.
+  [[nodiscard]] std::optional<DueReport> poll_report(bool has_standby, TimePoint now);
   [[nodiscard]] TimePoint get_report_time() const { return report_time_; }
   [[nodiscard]] TimePoint get_overdue_time() const { return overdue_time_; }
 

@@ -144,6 +144,10 @@ void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
 
 void LinkEstimator::restart_level(TimePoint now) {
   level_ = std::min(level_, 0.F);
+  start_settling(now);
+}
+
+void LinkEstimator::start_settling(TimePoint now) {
   contention_time_ = now;
   settled_time_ = now + kSettlingDuration;
   files_.restart_rate(now);

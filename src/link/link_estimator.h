@@ -81,6 +81,8 @@ class LinkEstimator {
   void record_file_bytes(std::size_t size, TimePoint now);
   /// Lowers the level to 0 and files to their floor, because other devices may be moving too.
   void restart_level(TimePoint now);
+  /// As `restart_level`, but voice keeps its frame size.
+  void start_settling(TimePoint now);
   /// Slows the increase of the level, as a delayed packet does.
   void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;

@@ -121,6 +121,9 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
   const TimePoint now = context.now;
   const Selection selection = select_links(packet, context);
   const Duration interval = packet.delivery.interval.value_or(Duration::zero());
+  // A congested listener reports less often, and a lost report then delays a packet or two.
+  const TimePoint request_time =
+      packet.is_realtime() && status_.is_congested ? now - kFrameInterval : now + interval;
   bool has_link = false;
   for (Binding* binding : selection.selected) {
     // The proof request goes second, so that its answer covers the packet.
@@ -132,7 +135,7 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
       HopLink& hop = *binding->hop;
       const bool is_due =
           is_unconfirmed(*binding, now) ||
-          hop.is_answer_due(get_suspension_time(*binding, packet, now), now + interval);
+          hop.is_answer_due(get_suspension_time(*binding, packet, now), request_time);
       const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
       context.output.send_packet(
           *binding, packet, hop.record_packet(packet.has_media(), requests_report, interval, now),

@@ -150,6 +150,15 @@ TEST_F(LinkEgressTest, ExplorationGetsOnlyWhatUpkeepLeaves) {
   EXPECT_EQ(exploration.due_count, 0);
 }
 
+TEST_F(LinkEgressTest, ContendedLinkExploresAtFiveBytesPerSecondAndConnection) {
+  egress_.set_connection_count(40, now_);
+  monitor_.handle_move(/*has_calls=*/true, now_);
+  add_source(Priority::kExploration, 100000);
+  run_for(11s);
+
+  EXPECT_NEAR(measure_bytes_per_s(20s), 200, 10);
+}
+
 TEST_F(LinkEgressTest, MovePausesUpkeepAndExplorationButNotRecovery) {
   monitor_.handle_move(/*has_calls=*/true, now_);
   add_source(Priority::kRecovery);

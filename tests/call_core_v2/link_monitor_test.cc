@@ -32,7 +32,8 @@ class LinkMonitorTest : public testing::Test {
       is_last = timeout > end_time;
       now_ = std::clamp(timeout, now_, end_time);
       monitor_.advance(other_link_receives_ ? now_ - kBaseDelay : kDistantPast, now_);
-      while (const auto report = monitor_.poll_report(now_)) reports_.push_back(*report);
+      while (const auto report = monitor_.poll_report(has_standby_, now_))
+        reports_.push_back(*report);
       const ProofNeed need = monitor_.poll_proof_need(!other_link_receives_, now_);
       if (need != ProofNeed::kNone) proofs_.push_back(need);
     }
@@ -81,6 +82,7 @@ class LinkMonitorTest : public testing::Test {
   TimePoint now_{100s};
   unsigned count_ = 0;
   bool other_link_receives_ = false;
+  bool has_standby_ = true;
   std::vector<DueReport> reports_;
   std::vector<ProofNeed> proofs_;
 };
@@ -120,6 +122,18 @@ TEST_F(LinkMonitorTest, OverdueVoiceCausesThreeReportsOfWhichOnlyTheFirstTakesTh
     EXPECT_TRUE(report.is_overdue && report.uses_other_link);
     EXPECT_EQ(report.uses_own_link, &report == reports_.data());
   }
+}
+
+TEST_F(LinkMonitorTest, OverdueVoiceCausesOneReportWithoutAStandby) {
+  has_standby_ = false;
+  receive_voice(100ms);
+  run_for(1s);
+  ASSERT_EQ(reports_.size(), 1);
+  EXPECT_TRUE(reports_[0].uses_own_link);
+
+  receive_packet({});
+  run_for(100ms);
+  EXPECT_EQ(reports_.size(), 1);
 }
 
 TEST_F(LinkMonitorTest, NextPacketEndsTheOverdueReportsAndSaysSo) {
