@@ -83,6 +83,8 @@ class LinkEstimator {
   void restart_level(TimePoint now);
   /// Forgets everything but the jitter, because the apparent queue was a longer route.
   void restart_route();
+  /// As `restart_level`, but voice keeps its frame size.
+  void start_settling(TimePoint now);
   /// Slows the increase of the level, as a delayed packet does.
   void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
