@@ -359,10 +359,8 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
       needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs);
-  // Single frames nearly double the bytes of a fan-out, and a queue inflates the measured jitter.
-  if (shares_pairs(primary, needs) && (primary.is_congested || needs.has_thin_link) &&
-      slack >= needs.frame_interval)
-    return 2;
+  // Single frames nearly double the bytes of a fan-out, which would make every listener late.
+  if (needs.has_thin_link && slack >= needs.frame_interval) return 2;
   slack -= std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
