@@ -36,6 +36,10 @@ struct MemberCall {
   /// The peer's newest key, and the one before it for packets that are still in flight.
   std::array<std::optional<SenderKey>, 2> peer_keys;
   std::uint16_t peer_sequence_offset = 0;
+
+  /// Returns whether their entries in a fan-out request outweigh the rest of it. Six have 168
+  /// bytes, and the headers and one frame have 153.
+  [[nodiscard]] bool has_many_listeners() const { return listener_count >= 6; }
 };
 
 }  // namespace roamlink

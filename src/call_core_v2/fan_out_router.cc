@@ -57,28 +57,33 @@ void FanOutRouter::update_copying_relay(TimePoint now) {
                        : std::optional(std::ranges::min(bindings, {}, get_rank).server);
 }
 
-bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, Duration deadline,
+bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
                               TimePoint now) const {
-  const auto entry = routes_.find(route);
-  const RouteState state = entry == routes_.end() ? RouteState{} : entry->second;
+  if (route.first_relay == route.listener_relay || path.queue_delay > kMaxHarmlessQueueDelay)
+    return false;
+  const auto has_failed = [now](const auto& entry) {
+    return entry.first.first_relay != entry.first.listener_relay &&
+           now - entry.second.timeout_time < kRouteMemory;
+  };
   // The first failure is blamed on the copying relay, which another home then replaces.
-  const bool has_failed =
-      now - state.timeout_time < kRouteMemory ||
-      count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1;
-  if (has_failed && path.queue_delay <= kMaxHarmlessQueueDelay) return true;
-  if (route.first_relay == route.listener_relay) return false;
+  const auto entry = routes_.find(route);
+  if ((entry != routes_.end() && has_failed(*entry)) ||
+      count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1)
+    return true;
+  // A request per relay would cause a queue on such a link, or lengthen one.
+  if (path.is_congested || is_link_thin(now)) return false;
+  // A partition cuts many hops, and finding each would cost a timeout.
+  if (!needs.has_many_listeners && std::ranges::any_of(routes_, has_failed)) return true;
   const Duration hop_delay =
       (get_base_rtt(route) - links_.get_monitor(link_).get_base_rtt(route.listener_relay)) / 2;
-  // A request per relay would cause a queue on a contended link, or lengthen one.
-  return path.base_delay + hop_delay + kListenerMargin > deadline && !path.is_congested &&
-         !path.is_contended && !is_link_thin(now);
+  return path.base_delay + hop_delay + kListenerMargin > needs.deadline && !path.is_contended;
 }
 
-ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, Duration deadline,
+ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs& needs,
                                           TimePoint now) {
   update_copying_relay(now);
   const ServerId listener_relay = std::get<ServerId>(path.far_end);
-  return copying_relay_ && !avoids_hop({*copying_relay_, listener_relay}, path, deadline, now)
+  return copying_relay_ && !avoids_hop({*copying_relay_, listener_relay}, path, needs, now)
              ? *copying_relay_
              : listener_relay;
 }
@@ -86,7 +91,18 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, Duration dea
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
   if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt)
     return *entry->second.min_rtt;
-  return links_.get_monitor(link_).get_base_rtt(route.first_relay) + 2 * kUnmeasuredHopDelay;
+  const LinkMonitor& monitor = links_.get_monitor(link_);
+  const auto is_hop = [](FanOutRoute each) { return each.first_relay != each.listener_relay; };
+  // Another route shows how long a request occupies the link, and what a hop adds.
+  std::optional<Duration> max_excess;
+  for (const auto& [other, state] : routes_) {
+    if (state.min_rtt && is_hop(other) == is_hop(route)) {
+      max_excess = std::max<std::optional<Duration>>(
+          max_excess, *state.min_rtt - monitor.get_base_rtt(other.first_relay));
+    }
+  }
+  return monitor.get_base_rtt(route.first_relay) +
+         max_excess.value_or((is_hop(route) ? 2 : 1) * kUnmeasuredHopDelay);
 }
 
 bool FanOutRouter::is_link_thin(TimePoint now) const {

@@ -28,6 +28,11 @@ struct FanOutRoute {
 /// one sample for each listener, and include a hop between servers.
 class FanOutRouter final : public FlowObserver {
  public:
+  struct Needs {
+    Duration deadline{};
+    bool has_many_listeners = false;
+  };
+
   /// The references must outlive this object, and so must the link.
   FanOutRouter(const CoreContext& context, LinkTable& links, LinkId link)
       : context_(context), links_(links), link_(link) {}
@@ -36,8 +41,8 @@ class FanOutRouter final : public FlowObserver {
   ~FanOutRouter();
 
   /// Returns the copying relay, or the relay of `path` if the hop to that has failed or does not
-  /// fit `deadline`. Precondition: `path` is relayed.
-  [[nodiscard]] ServerId select_first_relay(const PathSnapshot& path, Duration deadline,
+  /// fit the deadline. Precondition: `path` is relayed.
+  [[nodiscard]] ServerId select_first_relay(const PathSnapshot& path, const Needs& needs,
                                             TimePoint now);
   /// Returns when the report for a packet of `send_time` is overdue. A result after `now` may rise.
   [[nodiscard]] TimePoint get_overdue_time(FanOutRoute route, TimePoint send_time,
@@ -70,7 +75,7 @@ class FanOutRouter final : public FlowObserver {
   [[nodiscard]] std::size_t count_failures(ServerId FanOutRoute::*end, ServerId relay,
                                            TimePoint now) const;
   [[nodiscard]] bool is_probe_overdue(ServerId relay, TimePoint now) const;
-  [[nodiscard]] bool avoids_hop(FanOutRoute route, const PathSnapshot& path, Duration deadline,
+  [[nodiscard]] bool avoids_hop(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
                                 TimePoint now) const;
 
   const CoreContext& context_;

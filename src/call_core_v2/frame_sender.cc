@@ -33,13 +33,6 @@ constexpr std::uint32_t kRejectedFrameLimit = 100;
 // The suggested deadline leaves one frame interval beyond what the path needs.
 constexpr Duration kSuggestedDeadlineMargin = 20ms;
 
-// Their entries in a fan-out request have 168 bytes, and the rest of it with one frame has 153.
-constexpr std::size_t kManyListenerCount = 6;
-
-bool has_many_listeners(const CallState& call) {
-  return call.member && call.member->listener_count >= kManyListenerCount;
-}
-
 std::size_t get_frame_size(std::uint32_t bitrate, Duration frame_interval) {
   return static_cast<std::size_t>(std::lround(bitrate / 8.0 * to_seconds(frame_interval)));
 }
@@ -117,7 +110,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
     needs.deadline = std::min(needs.deadline, call.entry.options.deadline);
     needs.is_emergency |= call.entry.options.priority == CallPriority::kEmergency;
     needs.has_low_priority |= call.entry.options.priority == CallPriority::kLow;
-    needs.has_many_listeners |= has_many_listeners(call);
+    needs.has_many_listeners |= call.member && call.member->has_many_listeners();
   }
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
@@ -142,7 +135,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .is_emergency = options.priority == CallPriority::kEmergency,
           .has_met_queue = now - queue_time_ < kQueueMemory,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
-          .has_many_listeners = has_many_listeners(call),
+          .has_many_listeners = call.member && call.member->has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
 }
 

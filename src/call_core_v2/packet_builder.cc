@@ -421,8 +421,8 @@ bool PacketBuilder::takes_fan_out(const CallState& call, const PathSnapshot& pat
 bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& media,
                                        const CallState& call, bool is_primary, TimePoint now) {
   GroupSender& group = links_.get_group_sender();
-  const ServerId first_relay =
-      group.get_router(path.link).select_first_relay(path, call.entry.options.deadline, now);
+  const ServerId first_relay = group.get_router(path.link).select_first_relay(
+      path, {call.entry.options.deadline, call.member->has_many_listeners()}, now);
   const std::optional<FlowHeader> header =
       paths_.prepare_flow(path.id, media.options, now, first_relay);
   if (!header) return false;
