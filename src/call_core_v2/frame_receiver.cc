@@ -22,6 +22,8 @@ constexpr std::size_t kMaxPackedFrameCount = 3;
 constexpr std::size_t kDirectArrivalCount = 6;
 // This many consecutive late packets are more than jitter.
 constexpr int kLatePacketCount = 2;
+// Too little for packing, but no sign of late frames.
+constexpr Duration kMinTimelySlack = 15ms;
 // About a round trip, after which the speaker has applied the previous report.
 constexpr Duration kMinPackingReportInterval = 200ms;
 // Direct frames that are overdue for longer than a burst of loss may go to a former NAT mapping.
@@ -63,7 +65,7 @@ void FrameReceiver::record_number(std::uint64_t number, LinkId link) {
 
 const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
                                              const RealtimePayload& payload, PeerTime send_time,
-                                             TimePoint now) {
+                                             Duration link_lead, TimePoint now) {
   CallState* call = calls_.find_call(frame.call);
   if (call == nullptr) return nullptr;
   call->is_accepted = true;
@@ -78,7 +80,9 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
   call->receive_cadence.record_frame(outcome == ReorderBuffer::Outcome::kNext, now, frame.age);
   if (frame.ends_talkspurt) call->receive_cadence.end_talkspurt();
   const Duration slack = timing.expiry_time - (input_clock_.get_arrival_time(now) - frame.age);
-  min_slack_ = std::min(min_slack_, slack);
+  // A copy on a faster standby can end at any time.
+  min_slack_ =
+      std::min(min_slack_, std::max(slack - link_lead, std::min<Duration>(slack, kMinTimelySlack)));
   is_late_ = slack < 1ms;
   // The speaker packs by the reported slack, which is outdated after a change of paths.
   if (!is_late_ && slack < frame.age && now >= packing_report_time_) {
@@ -123,8 +127,14 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
   record_number(packet.content.packet_number, packet.link);
   if (payload.frames.empty()) return;
   const CallState* newest_call = nullptr;
+  const LinkSnapshot* link = links_.find_snapshot(packet.link);
+  const Duration link_lead =
+      packet.relay && link != nullptr
+          ? std::max(links_.get_snapshots().front().base_delay - link->base_delay, Duration{})
+          : Duration{};
   for (const VoiceFrame& frame : payload.frames) {
-    if (const CallState* call = insert_frame(frame, payload, send_time, now)) newest_call = call;
+    if (const CallState* call = insert_frame(frame, payload, send_time, link_lead, now))
+      newest_call = call;
   }
   if (newest_call != nullptr) {
     frame_link_ = packet.link;
@@ -250,7 +260,14 @@ void FrameReceiver::advance(TimePoint now) {
     mapping_time_ = kNever;
     if (state_ == State::kOverdue) links_.verify_mappings(now);
   }
-  if (now >= feedback_time_) mark_feedback(direct_path_, now);
+  if (now < feedback_time_) return;
+  // The usual link may have failed, if frames arrive only on another.
+  const bool is_link_in_doubt =
+      !links_.get_snapshots().empty() &&
+      links_.get_monitor(links_.get_snapshots().front().id).get_health().has_timeout();
+  if (is_link_in_doubt && is_frame_relayed_ && !direct_path_)
+    mark_feedback(paths_.find_reply_path(frame_link_, now), now);
+  mark_feedback(direct_path_, now);
 }
 
 TimePoint FrameReceiver::get_next_timeout() const {

@@ -48,7 +48,7 @@ class FrameReceiver {
   void record_number(std::uint64_t number, LinkId link);
   /// Returns the call of `frame` if that is its newest.
   const CallState* insert_frame(const VoiceFrame& frame, const RealtimePayload& payload,
-                                PeerTime send_time, TimePoint now);
+                                PeerTime send_time, Duration link_lead, TimePoint now);
   void expect_next_packet(const CallState& call, const RealtimePayload& payload, TimePoint now);
   /// Returns the call with the oldest reception report among those that have had frames since.
   [[nodiscard]] CallState* find_unreported_call() const;

@@ -139,6 +139,16 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
 }
 
+Duration FrameSender::get_least_base_delay(TimePoint now) const {
+  const std::optional<PathSnapshot> primary = find_primary(now);
+  Duration delay = primary ? primary->base_delay : kMaxFrameDeadline;
+  for (const PathId id : plan_.copies) {
+    if (const std::optional<PathSnapshot> copy = paths_.find_snapshot(id, now))
+      delay = std::min(delay, copy->base_delay);
+  }
+  return delay;
+}
+
 void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now) {
   const Feedback& feedback = *payload.feedback;
   reported_margin_ = feedback.deadline_margin;
@@ -149,6 +159,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
       if (primary && !primary->is_congested) late_time_ = now;
     }
     reported_slack_ = feedback.packing_slack;
+    reported_base_delay_ = get_least_base_delay(now);
   }
   if (!feedback.reception) return;
   if (CallState* call = sessions_.calls.find_call(feedback.reception->call)) {
@@ -227,6 +238,9 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
   if (waiting.empty()) return;
   if (primary.queue_delay > kMinQueueDelay) queue_time_ = now;
   StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
+  // The report may be of a faster path, as that of a copy.
+  if (needs.reported_slack)
+    *needs.reported_slack -= std::max(primary.base_delay - reported_base_delay_, Duration{});
   needs.has_thin_link =
       needs.prefers_fan_out && links_.get_group_sender().get_router(primary.link).is_link_thin(now);
   const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);

@@ -49,6 +49,8 @@ class FrameSender {
   [[nodiscard]] StreamNeeds get_connection_needs(TimePoint now) const;
   [[nodiscard]] StreamNeeds get_call_needs(const CallState& call, std::size_t frame_size,
                                            TimePoint now) const;
+  /// Of the primary and its copies.
+  [[nodiscard]] Duration get_least_base_delay(TimePoint now) const;
   void handle_new_primary(std::optional<PathId> previous, TimePoint now);
   /// Returns a direct `primary` with the delay of its copy, which packing must not make late: a
   /// radio that holds packets looks like a queue, and then only the copy arrives in time.
@@ -75,6 +77,7 @@ class FrameSender {
   Duration expected_margin_{};
   Duration reported_margin_{};
   std::optional<Duration> reported_slack_;
+  Duration reported_base_delay_{};      ///< The least of the plan when that was reported.
   TimePoint late_time_ = kDistantPast;  ///< See `StreamNeeds::has_late_frames`.
 };
 

@@ -113,6 +113,8 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<PathSnapshot> find_snapshot(PathId id, TimePoint now) const;
   /// Returns the path for a packet without media: the primary or the cheapest that may work.
   [[nodiscard]] std::optional<PathId> find_control_path(TimePoint now) const;
+  /// Returns the relayed path for an answer to a packet that a relay delivered on `link`.
+  [[nodiscard]] std::optional<PathId> find_reply_path(LinkId link, TimePoint now) const;
   /// Returns the path that leads back to the source of `packet`, if that is direct and known.
   [[nodiscard]] std::optional<PathId> find_reverse_path(const IncomingPacket& packet) const;
   /// Returns the path that shares most with the route of `packet`, which may be relayed.
@@ -145,8 +147,6 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] TimePoint advance_path(Path& path, TimePoint input_time, TimePoint now);
   /// Returns when an answer on `path` is overdue, or `kNever`.
   [[nodiscard]] TimePoint get_overdue_time(const Path& path, TimePoint now) const;
-  /// Returns the relayed path for an answer to a packet that a relay delivered on `link`.
-  [[nodiscard]] std::optional<PathId> find_reply_path(LinkId link, TimePoint now) const;
 
   const CoreContext& context_;
   LinkTable& links_;
