@@ -260,14 +260,16 @@ void FrameReceiver::advance(TimePoint now) {
     mapping_time_ = kNever;
     if (state_ == State::kOverdue) links_.verify_mappings(now);
   }
-  if (now < feedback_time_) return;
-  // The usual link may have failed, if frames arrive only on another.
-  const bool is_link_in_doubt =
-      !links_.get_snapshots().empty() &&
-      links_.get_monitor(links_.get_snapshots().front().id).get_health().has_timeout();
-  if (is_link_in_doubt && is_frame_relayed_ && !direct_path_)
-    mark_feedback(paths_.find_reply_path(frame_link_, now), now);
-  mark_feedback(direct_path_, now);
+  if (now >= feedback_time_) mark_feedback(find_feedback_path(now), now);
+}
+
+std::optional<PathId> FrameReceiver::find_feedback_path(TimePoint now) const {
+  const std::span<const LinkSnapshot> links = links_.get_snapshots();
+  // The preferred link may have failed, and the link of the last frame has not.
+  if (is_frame_relayed_ && !links.empty() &&
+      links_.get_monitor(links.front().id).get_health().has_timeout())
+    return paths_.find_reply_path(frame_link_, now);
+  return direct_path_;
 }
 
 TimePoint FrameReceiver::get_next_timeout() const {

@@ -53,6 +53,8 @@ class FrameReceiver {
   /// Returns the call with the oldest reception report among those that have had frames since.
   [[nodiscard]] CallState* find_unreported_call() const;
   [[nodiscard]] TimePoint get_report_time(const CallState& call) const;
+  /// Returns nothing for the control path.
+  [[nodiscard]] std::optional<PathId> find_feedback_path(TimePoint now) const;
   void mark_feedback(std::optional<PathId> path, TimePoint now);
   void count_late_packets(TimePoint now);
   void report_overdue_frame(TimePoint now);
