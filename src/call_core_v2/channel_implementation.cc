@@ -113,7 +113,7 @@ void Channel::Implementation::reply_to_payload(const RealtimePayload& payload,
     if (payload.responses.empty()) reply_path_ = path;
   }
   if (!payload.call_list.empty()) {
-    builder_.mark_field(DueField::kAcknowledgement, path, Priority::kRecovery, now);
+    builder_.mark_field(DueField::kAcknowledgement, path, Priority::kResponse, now);
   } else if (!payload.candidate_set.empty()) {
     builder_.mark_field(DueField::kAcknowledgement, path, Priority::kUpkeep, now);
   }
@@ -234,14 +234,14 @@ bool Channel::Implementation::lacks_path(TimePoint now) const {
     return link.state == v2::LinkState::kDown;
   };
   // A link is down if no relay answers on it, and a direct path may still work.
-  if (!has_frames(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
+  if (!is_talking(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
   const std::optional<v2::PathSnapshot> path = sender_.find_primary(now);
   return !path || !is_working(*path);
 }
 
 v2::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {
   return {.has_sessions = has_sessions(),
-          .needs_path = has_frames(now) || is_connecting(),
+          .needs_path = is_talking(now) || is_connecting(),
           .lacks_path = lacks_path(now),
           .check = get_check_priority(now),
           .reply_path = reply_path_};

@@ -23,8 +23,7 @@ class HopBaseline {
     if (std::chrono::abs(change) > kMaxChange) baseline_.restart_baseline();
     // A baseline that is too high corrects itself when the queue drains. One that is too low would
     // show a queue for minutes, so only a queue that other relays show is subtracted.
-    const Duration known_queue_delay = std::max(limit.queue_delay - limit.threshold, Duration{});
-    delay_ = baseline_.add_sample(transit_time_, known_queue_delay, now);
+    delay_ = baseline_.add_sample(transit_time_, limit.get_excess(), now);
     return delay_;
   }
 

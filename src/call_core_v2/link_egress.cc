@@ -26,6 +26,12 @@ constexpr BudgetRule kUpkeepRule{200, 50, 0.5};
 constexpr double kMaxBurstSize = 10000;
 // A new connection brings the bytes of its setup, so that many at once do not wait for each other.
 constexpr double kSetupSize = 500;
+// Behind a queue every answer is late, so all devices on the link would recover at once, and keep
+// the queue full. Their requests cost once more for each this much backlog.
+constexpr Duration kBacklogPerCostFactor = 2ms;
+constexpr double kMaxCostFactor = 40;
+// Leaves room for the keepalives.
+constexpr double kMaxUpkeepCostFactor = 4;
 // After a move, the link is left to the calls of all devices that have moved to it.
 constexpr Duration kUpkeepPause = 2s;
 constexpr Duration kExplorationPause = 10s;
@@ -48,16 +54,18 @@ LinkEgress::LinkEgress(LinkId link, DatagramSink& sink, LinkMonitor& monitor)
     : link_(link),
       sink_(sink),
       monitor_(monitor),
+      response_budget_(create_budget(kRecoveryRule)),
       recovery_budget_(create_budget(kRecoveryRule)),
       upkeep_budget_(create_budget(kUpkeepRule)) {}
 
 void LinkEgress::set_connection_count(std::size_t connection_count, TimePoint now) {
+  scale_budget(response_budget_, kRecoveryRule, connection_count, now);
   scale_budget(recovery_budget_, kRecoveryRule, connection_count, now);
   scale_budget(upkeep_budget_, kUpkeepRule, connection_count, now);
   const std::size_t previous_count = std::exchange(connection_count_, connection_count);
-  if (connection_count > previous_count)
-    recovery_budget_.add_tokens(kSetupSize *
-                                static_cast<double>(connection_count - previous_count));
+  if (connection_count <= previous_count) return;
+  for (TokenBucket* budget : {&response_budget_, &recovery_budget_})
+    budget->add_tokens(kSetupSize * static_cast<double>(connection_count - previous_count));
 }
 
 void LinkEgress::mark_due(PacketSource& source, Priority priority) {
@@ -78,6 +86,8 @@ void LinkEgress::remove_source(PacketSource& source) {
 
 TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
   switch (priority) {
+    case Priority::kResponse:
+      return response_budget_.get_available_time(0, now);
     case Priority::kRecovery:
       return recovery_budget_.get_available_time(0, now);
     case Priority::kUpkeep:
@@ -92,15 +102,20 @@ TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
   }
 }
 
+double LinkEgress::get_cost_factor(TimePoint now) const {
+  return std::min(1 + to_seconds(monitor_.get_backlog(now)) / to_seconds(kBacklogPerCostFactor), kMaxCostFactor);
+}
+
 void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now) {
   const auto byte_count = static_cast<double>(size);
   switch (priority) {
+    case Priority::kResponse:
+      return response_budget_.consume(byte_count, now);
     case Priority::kRecovery:
-      return recovery_budget_.consume(byte_count * (monitor_.is_uplink_congested(now) ? 2 : 1),
-                                      now);
+      return recovery_budget_.consume(byte_count * get_cost_factor(now), now);
     case Priority::kUpkeep:
     case Priority::kExploration:
-      return upkeep_budget_.consume(byte_count, now);
+      return upkeep_budget_.consume(byte_count * std::min(kMaxUpkeepCostFactor, get_cost_factor(now)), now);
     case Priority::kFile:
       return monitor_.record_file_bytes(size, now);
     default:

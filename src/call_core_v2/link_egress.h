@@ -16,7 +16,8 @@ enum class Priority : std::uint8_t {
   kProof,        ///< Proofs and link reports.
   kEmergency,    ///< Frames of emergency calls.
   kVoice,        ///< Frames and their feedback.
-  kRecovery,     ///< Probes, handshakes, call lists, responses, checks of a talking connection.
+  kResponse,     ///< Answers to challenges, which the peer would otherwise repeat.
+  kRecovery,     ///< Probes, call lists, checks of a talking connection.
   kCopy,         ///< Copies of frames on a standby.
   kFile,         ///< Limited by the file allowance, at their source.
   kUpkeep,       ///< Keepalives, announcements to silent peers, the search in a hold.
@@ -43,8 +44,9 @@ class PacketSource {
 /// The output of one link. A source marks a priority as due, and builds its packet when it is
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
-/// Voice, copies and files are limited at their sources. Recovery has a budget of its own. Upkeep
-/// and exploration share a smaller one, and pause after a move and while input waits for the CPU.
+/// Voice, copies and files are limited at their sources. Responses and recovery have a budget
+/// each. Upkeep and exploration share a smaller one, and pause after a move and while input waits
+/// for the CPU. All but that of responses shrink with the link's backlog.
 class LinkEgress {
  public:
   /// `sink` and `monitor` must outlive the egress.
@@ -71,6 +73,8 @@ class LinkEgress {
 
   /// Returns the earliest time, not before `now`, at which `priority` may send a packet.
   [[nodiscard]] TimePoint get_ready_time(Priority priority, TimePoint now) const;
+  /// Returns how many bytes of a budget one byte of a request takes.
+  [[nodiscard]] double get_cost_factor(TimePoint now) const;
   void charge_bytes(Priority priority, std::size_t size, TimePoint now);
   void flush_queue(Priority priority, TimePoint now);
 
@@ -79,6 +83,7 @@ class LinkEgress {
   LinkMonitor& monitor_;
   std::array<Queue, kPriorityCount> queues_;
   absl::flat_hash_map<std::pair<PacketSource*, Priority>, Queue::iterator> entries_;
+  TokenBucket response_budget_;
   TokenBucket recovery_budget_;
   TokenBucket upkeep_budget_;
   std::size_t connection_count_ = 0;

@@ -23,6 +23,9 @@ constexpr Duration kTimerMargin = 4ms;
 // A sleeping radio needs this long to send its first packet.
 constexpr Duration kVerificationMargin = 250ms;
 
+// Half of the interval of proofs, which are the only samples in silence.
+constexpr Duration kBacklogHalfLife = 2s;
+
 // One lost packet causes no request, because the next one arrives within this time.
 constexpr Duration kFirstPollDelay = 40ms;
 // Between two requests after a timeout.
@@ -51,6 +54,14 @@ Duration get_overdue_margin(const LinkLimit& downlink) {
 }
 
 }  // namespace
+
+LinkMonitor::LinkMonitor(const LocalLink& link) : link_(link), backlog_(kBacklogHalfLife) {}
+
+void LinkMonitor::update_backlog(Duration round_trip_queue, TimePoint now) {
+  const LinkLimit up = uplink_.get_limit(now);
+  const LinkLimit down = downlink_.get_limit(now);
+  backlog_.add_sample(std::max(round_trip_queue - up.threshold - down.threshold, up.get_excess() + down.get_excess()), now);
+}
 
 void LinkMonitor::record_reception(TimePoint now) {
   health_.record_reception(now);
@@ -120,6 +131,7 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   }
   add_uplink_sample(send_time, extra_delay, has_voice, now);
   uplink_.record_delivery(sent_count, received_count, now);
+  update_backlog({}, now);
   uplink.steps.add_sample(send_time, extra_delay, known.jitter);
   // A first delay comes from the RTT of older proofs, and the route may have changed since.
   if (is_first && extra_delay > known.threshold)
@@ -168,6 +180,7 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   downlink_.record_delivery(arrival.sent_count, 1, now);
   if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
     request_reports(now);
+  update_backlog({}, now);
   if (adopt_longer_route(arrival.extra_delay, downlink_.get_step_time(), now)) {
     downlink_ = LinkEstimator();
     for (RelayStream& each : streams_) each.restart_baseline();
@@ -196,6 +209,10 @@ void LinkMonitor::handle_proof(const LinkReachability& reachability) {
   proof_time_ = reachability.sample_send_time;
   if (!health_.has_timeout()) poll_time_ = kNever;
   route_rtt_ = std::clamp(reachability.queueing_delay, Duration{}, route_rtt_);
+  if (home_rtt_) {
+    const Duration queue_delay = reachability.queueing_delay - route_rtt_;
+    update_backlog(queue_delay, proof_time_ + *home_rtt_ + queue_delay);
+  }
   for (RelayStream& stream : streams_) {
     if (stream.get_arrival_time() > proof_time_)
       stream.limit_delay(reachability.queueing_delay - route_rtt_, stream.get_arrival_time());
@@ -345,6 +362,7 @@ LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
                         .role = role_,
                         .uplink = uplink_.get_limit(now),
                         .downlink = downlink_.get_limit(now),
+                        .backlog = get_backlog(now),
                         .base_delay = get_base_delay(),
                         .takes_copies = takes_copies_,
                         .move_time = move_time_};

@@ -7,11 +7,15 @@
 #include "call_core/local_links.h"
 #include "call_core_v2/link_health.h"
 #include "call_core_v2/relay_stream.h"
+#include "link/decaying_peak.h"
 
 namespace roamlink::v2 {
 
 /// The values are the ranks of a bind request.
 enum class LinkRole : std::uint8_t { kPreferred, kStandby, kOther, kLastResort };
+
+/// Above this backlog, a link takes no copies, and its optional proofs are rationed.
+inline constexpr Duration kMaxHarmlessBacklog = 20ms;
 
 struct LinkSnapshot {
   LinkId id{};
@@ -19,6 +23,7 @@ struct LinkSnapshot {
   LinkRole role{};
   LinkLimit uplink;
   LinkLimit downlink;
+  Duration backlog{};     ///< See `LinkMonitor::get_backlog`.
   Duration base_delay{};  ///< One way, to the nearest home.
   Duration cost{};        ///< `base_delay` with the queue, the jitter and the penalties.
   bool takes_copies = false;
@@ -37,7 +42,7 @@ enum class ProofNeed : std::uint8_t {
 class LinkMonitor {
  public:
   /// `link` must outlive the monitor.
-  explicit LinkMonitor(const LocalLink& link) : link_(link) {}
+  explicit LinkMonitor(const LocalLink& link);
 
   // For channels.
 
@@ -101,6 +106,9 @@ class LinkMonitor {
   [[nodiscard]] bool has_reached_pool() const { return home_rtt_.has_value(); }
   [[nodiscard]] bool has_active_stream(ServerId relay, TimePoint now) const;
   [[nodiscard]] bool is_uplink_congested(TimePoint now) const;
+  /// Returns the decaying peak of the queue that round trips have met. Unlike the estimators, it is
+  /// also known in silence. An answer that is this late is no sign of a failure.
+  [[nodiscard]] Duration get_backlog(TimePoint now) const { return backlog_.get_value(now); }
   [[nodiscard]] LinkFeedback get_feedback(TimePoint now) const;
 
  private:
@@ -120,6 +128,8 @@ class LinkMonitor {
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
   void handle_proof(const LinkReachability& reachability);
+  /// Adds the queues of the estimators, or `round_trip_queue` if that is more.
+  void update_backlog(Duration round_trip_queue, TimePoint now);
   void schedule_poll(TimePoint time);
   /// Returns the part of `rtt` that only a queue on the uplink explains. A baseline that starts
   /// within a standing queue would not show it.
@@ -134,6 +144,7 @@ class LinkMonitor {
   LinkHealth health_;
   LinkEstimator uplink_;
   LinkEstimator downlink_;
+  DecayingPeak backlog_;
   std::vector<Uplink> uplinks_;
   absl::InlinedVector<RelayStream, 3> streams_;
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.

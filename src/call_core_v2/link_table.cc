@@ -11,6 +11,8 @@ namespace {
 
 // A frame may be submitted between two advances, so a snapshot with a measured queue is renewed.
 constexpr Duration kMaxSnapshotAge = 200ms;
+// The IP bytes of a bind request and its response.
+constexpr std::size_t kProofSize = 140;
 
 }  // namespace
 
@@ -131,6 +133,7 @@ void LinkTable::update_ranking(TimePoint now) {
     const LinkSnapshot& snapshot = snapshots_.emplace_back(link.snapshot);
     get_monitor(snapshot.id).set_role(snapshot.role, snapshot.takes_copies);
     context_.directory.set_link_rank(snapshot.id, to_underlying(snapshot.role));
+    context_.directory.set_link_queue_delay(snapshot.id, snapshot.backlog);
     if (snapshot.role == LinkRole::kPreferred) selection.preferred_link = snapshot.id;
     if (snapshot.role <= LinkRole::kStandby) selection.standby_link = snapshot.id;
     selection.has_copy_standby |= snapshot.takes_copies;
@@ -192,7 +195,12 @@ void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
 void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   const std::optional<LinkId> other = find_other_link(link.get_id());
   const bool is_only_link = !other || find_link(*other)->monitor.get_health().has_timeout();
-  switch (link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now))) {
+  const ProofNeed need = link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now));
+  if (need != ProofNeed::kNone && link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
+    const std::size_t size = kProofSize * (need == ProofNeed::kOneRelay ? 1 : kHomeServerCount);
+    if (!link.egress.try_consume(Priority::kRecovery, size, now)) return;
+  }
+  switch (need) {
     case ProofNeed::kNone:
       return;
     case ProofNeed::kOneRelay:
@@ -233,8 +241,9 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
 Duration LinkTable::get_answer_delay(LinkId link) const {
   const LinkSnapshot* snapshot = find_snapshot(link);
   if (snapshot == nullptr) return kAnswerMargin;
-  return snapshot->uplink.queue_delay + snapshot->uplink.threshold +
-         snapshot->downlink.queue_delay + snapshot->downlink.threshold + kAnswerMargin;
+  // A queue that has recently been this long may grow as much again within a round trip.
+  return std::max(snapshot->uplink.queue_delay + snapshot->downlink.queue_delay, 2 * snapshot->backlog) +
+         snapshot->uplink.threshold + snapshot->downlink.threshold + kAnswerMargin;
 }
 
 void LinkTable::flush_packets(TimePoint now) {

@@ -105,7 +105,7 @@ void PacketBuilder::mark_probe(PathId path, TimePoint now, Priority priority) {
 }
 
 void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, TimePoint now) {
-  DuePacket* packet = mark_packet(path, /*is_probe=*/false, Priority::kRecovery, now);
+  DuePacket* packet = mark_packet(path, /*is_probe=*/false, Priority::kResponse, now);
   if (packet == nullptr) return;
   if (packet->responses.size() == kMaxResponseCount)
     packet->responses.erase(packet->responses.begin());

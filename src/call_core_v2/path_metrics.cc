@@ -279,6 +279,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);
     snapshot.is_congested |= peer.is_congested;
+    snapshot.has_backlog = link.backlog > kMaxHarmlessBacklog;
     snapshot.is_contended = is_contended(now);
   }
   if (path.is_relayed()) {

@@ -33,6 +33,7 @@ constexpr Duration kLateFrameMargin = 1500us;
 // A measured queue may consist of this many times the jitter.
 constexpr int kQueueJitterFactor = 3;
 // One packet in this time leaves although it will be late, so that the end of the queue shows.
+// A long queue takes longer to drain, and these packets must not be what fills it.
 constexpr Duration kMinMeasurementInterval = 100ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
@@ -294,7 +295,8 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
-    if (path != nullptr && std::ranges::count(plan.copies, path->id) == 0)
+    if (path == nullptr || (path->has_backlog && !needs.is_emergency)) return;
+    if (std::ranges::count(plan.copies, path->id) == 0)
       plan.copies.push_back(path->id);
   };
   const bool is_recovering = plan.suspect_time != kNever;
@@ -474,7 +476,7 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
-  if (delay > time_left && (!can_measure || now - history.send_time < kMinMeasurementInterval)) {
+  if (delay > time_left && (!can_measure || now - history.send_time < std::max(kMinMeasurementInterval, 2 * (delay - primary.base_delay)))) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }

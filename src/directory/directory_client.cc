@@ -187,6 +187,11 @@ void DirectoryClient::set_link_rank(LinkId link, std::uint8_t rank) {
   implementation_->relays_.set_link_rank(link, rank);
 }
 
+void DirectoryClient::set_link_queue_delay(LinkId link, Duration queue_delay) {
+  implementation_->relays_.set_link_queue_delay(link, queue_delay);
+  implementation_->registry_.set_link_queue_delay(link, queue_delay);
+}
+
 void DirectoryClient::set_has_sessions(bool has_sessions, TimePoint now) {
   implementation_->burst_timer_.set_has_sessions(has_sessions);
   implementation_->finish_input(now);

@@ -116,6 +116,8 @@ class DirectoryClient {
   void remove_link(LinkId link, TimePoint now);
   /// Sets `BindRequest::link_rank` for the later requests of `link`, which need not exist yet.
   void set_link_rank(LinkId link, std::uint8_t rank);
+  /// Lengthens the timeouts of later requests on `link`, whose round trips meet `queue_delay`.
+  void set_link_queue_delay(LinkId link, Duration queue_delay);
   /// Selects the proof interval: 4 s with a session, one burst per 20 to 25 s without.
   void set_has_sessions(bool has_sessions, TimePoint now);
   /// Proves the bindings of `link` at once, because a path on it is suspect. Rate-limited.

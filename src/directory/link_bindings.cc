@@ -186,7 +186,8 @@ Duration LinkBindings::get_request_timeout(const BindingState& state) const {
   const unsigned failure_count = state.get_failure_count();
   const unsigned doubling_count =
       failure_count > kMaxRetryCount ? 0 : std::max(failure_count, 1U) - 1;
-  return std::min(base * (1 << doubling_count), kMaxTimeout);
+  const Duration queue_margin = 2 * pool_.link_queue_delays.at(to_underlying(link_));
+  return std::min((base + queue_margin) * (1 << doubling_count), kMaxTimeout);
 }
 
 void LinkBindings::restart_bindings(TimePoint now) {

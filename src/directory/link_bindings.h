@@ -41,6 +41,7 @@ struct PoolAccess {
   std::uint64_t next_clock_route = 0;
   std::uint64_t features = 0;
   std::array<std::uint8_t, kMaxLinkCount> link_ranks{};
+  std::array<Duration, kMaxLinkCount> link_queue_delays{};
   bool keeps_existing_certificate = false;  ///< See `DirectoryClient::keep_existing_record`.
 
   /// Returns null if `server` is not a home server.

@@ -565,6 +565,10 @@ void RegistryClient::set_link_health(LinkId link, std::optional<Duration> server
   implementation_->set_link_health(link, server_rtt, is_responsive, now);
 }
 
+void RegistryClient::set_link_queue_delay(LinkId link, Duration queue_delay) {
+  implementation_->get_channel().scheduler.set_link_queue_delay(link, queue_delay);
+}
+
 const PoolKeys* RegistryClient::get_pool_keys() const {
   const std::optional<PoolKeys>& keys = implementation_->get_channel().keys;
   return keys ? &*keys : nullptr;

@@ -40,6 +40,8 @@ class RegistryClient {
   /// Adds the link or replaces its configuration. Pending requests use a new address at once.
   void add_link(LinkId link, const LinkConfig& config, TimePoint now);
   void remove_link(LinkId link);
+  /// See `DirectoryClient::set_link_queue_delay`.
+  void set_link_queue_delay(LinkId link, Duration queue_delay);
   /// Passes on the fields of the link's LinkReachability. Unresponsive links are tried last.
   void set_link_health(LinkId link, std::optional<Duration> server_rtt, bool is_responsive,
                        TimePoint now);

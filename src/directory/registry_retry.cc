@@ -238,7 +238,7 @@ Duration RetryScheduler::compute_reply_timeout(LinkId link) {
   const Link& known = *find_link(link);
   const Duration rtt =
       known.rtt ? std::min(*known.rtt, known.min_rtt + kMaxQueueingDelay) : kInitialRtt;
-  return std::min(rtt * 9 / 8 + kServerTime, kMaxReplyTimeout);
+  return std::min(rtt * 9 / 8 + kServerTime + 2 * known.queue_delay, kMaxReplyTimeout);
 }
 
 Duration RetryScheduler::generate_backoff(RetryState& state) {

@@ -60,6 +60,9 @@ class RetryScheduler {
   /// Returns whether the link has become usable.
   bool set_link_health(LinkId link, std::optional<Duration> server_rtt, bool is_responsive,
                        TimePoint now);
+  void set_link_queue_delay(LinkId link, Duration queue_delay) {
+    if (Link* known = find_link(link)) known->queue_delay = queue_delay;
+  }
 
   /// Returns the attempts to make now, appended to `state.attempts` without their request ids, and
   /// sets the next timeout. Precondition: `now` >= `state.timeout`.
@@ -82,6 +85,7 @@ class RetryScheduler {
     absl::InlinedVector<SocketAddress, 2> addresses;
     std::optional<Duration> rtt;
     Duration min_rtt = Duration::max();
+    Duration queue_delay{};
     bool is_responsive = true;
     TimePoint evidence_time;  ///< When it got its addresses or last carried a reply.
     TimePoint reply_time = kDistantPast;

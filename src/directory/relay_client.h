@@ -33,6 +33,9 @@ class RelayClient {
   void set_link_rank(LinkId link, std::uint8_t rank) {
     pool_.link_ranks.at(to_underlying(link)) = rank;
   }
+  void set_link_queue_delay(LinkId link, Duration queue_delay) {
+    pool_.link_queue_delays.at(to_underlying(link)) = queue_delay;
+  }
   /// Sends the periodic proofs of all links.
   void send_burst(TimePoint now);
   /// Returns the longest interval between bursts that keeps the NAT mappings of every link.

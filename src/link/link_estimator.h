@@ -1,4 +1,5 @@
 #pragma once
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 
@@ -36,6 +37,8 @@ struct LinkLimit {
   std::optional<double> file_bytes_per_s;  ///< Absent if unlimited.
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
   Duration voice_duration{};  ///< For which the link has been measured with voice, in total.
+
+  [[nodiscard]] Duration get_excess() const { return std::max(queue_delay - threshold, Duration{}); }
 };
 
 /// Removes the clock offset and the base delay from the transit times to or from one far end.

@@ -42,8 +42,11 @@ bool QueueFilter::add_sample(TimePoint send_time, Duration extra_delay, TimePoin
 
 void QueueFilter::update_jitter(const Entry& entry) {
   const Entry& previous = entries_[0];
-  if (previous.send_time == kDistantPast ||
-      entry.send_time - previous.send_time < kMinIndependentInterval) {
+  if (previous.send_time == kDistantPast) return;
+  // The changes of a queue are no jitter. They would raise the threshold that detects the queue.
+  const Duration interval = entry.send_time - previous.send_time;
+  if (interval < kMinIndependentInterval || interval > kMaxSampleAge ||
+      std::min(entry.extra_delay, previous.extra_delay) > kMinThreshold) {
     return;
   }
   const Duration change = std::min(std::chrono::abs(entry.extra_delay - previous.extra_delay),

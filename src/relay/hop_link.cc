@@ -19,6 +19,8 @@ constexpr Duration kAnswerMargin = 20ms;
 constexpr Duration kMinReportInterval = 100ms;
 // P1's limit for media to an address that has changed owner.
 constexpr Duration kFormerAddressLifetime = 5s;
+// Likewise for proof requests, which every listener behind a queue gets.
+constexpr int kProofIntervalPerQueueDelay = 4;
 constexpr unsigned kTrailerCountModulus = 16;
 
 }  // namespace
@@ -106,7 +108,7 @@ bool HopLink::needs_report(bool is_due, TimePoint now) const {
 }
 
 bool HopLink::has_report_timed_out(TimePoint now) const {
-  return now - latest_rtt_ - kAnswerMargin >= first_request_time_;
+  return now - latest_rtt_ - kAnswerMargin - get_queue_delay() >= first_request_time_;
 }
 
 bool HopLink::contradicts_queue(Duration queue_delay) const {
@@ -114,7 +116,7 @@ bool HopLink::contradicts_queue(Duration queue_delay) const {
 }
 
 bool HopLink::try_start_proof_request(TimePoint now) {
-  if (now - proof_request_time_ < kProofRequestInterval) return false;
+  if (now - proof_request_time_ < std::max(kProofRequestInterval, kProofIntervalPerQueueDelay * get_queue_delay())) return false;
   proof_request_time_ = now;
   return true;
 }

@@ -81,6 +81,7 @@ class HopLink {
   [[nodiscard]] bool is_better_than(const HopLink& other) const;
 
  private:
+  [[nodiscard]] Duration get_queue_delay() const { return latest_rtt_ - base_rtt_; }
   /// The device has received, at the bound address, a datagram that was sent at `send_time`.
   void record_answer(TimePoint send_time);
   void record_rtt(Duration rtt, TimePoint now);
