@@ -62,6 +62,7 @@ void LinkTable::update_link(LinkId id, const LinkConfig& config, TimePoint now) 
 }
 
 void LinkTable::remove_link(LinkId id, TimePoint now) {
+  if (!find_link(id)->monitor.get_health().has_failed()) handle_link_failure(*find_link(id), now);
   groups_.remove_link(id);
   std::erase(links_, find_link(id));
   std::erase(local_links_, find_link(id));
@@ -161,6 +162,12 @@ void LinkTable::update_incumbent(TimePoint now) {
   snapshots_.front() = get_monitor(*incumbent_).get_snapshot(now);
 }
 
+void LinkTable::handle_link_failure(const MonitoredLink& link, TimePoint now) {
+  // `update_incumbent` handles the failure of the preferred link.
+  if (is_in_crew() && link.monitor.has_reached_pool() && link.get_id() != selection_.preferred_link)
+    get_monitor(selection_.preferred_link).handle_standby_failure(now);
+}
+
 bool LinkTable::holds_reports(const MonitoredLink& link) const {
   return link.get_id() != selection_.preferred_link &&
          find_link(selection_.preferred_link)->monitor.get_health().awaits_packet();
@@ -176,14 +183,16 @@ std::optional<LinkId> LinkTable::find_other_link(LinkId id) const {
 
 void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
   const LinkId id = link.get_id();
-  while (const std::optional<DueReport> due = link.monitor.poll_report(now)) {
+  const std::optional<LinkId> standby = find_other_link(id);
+  const bool has_standby = standby && !get_monitor(*standby).get_health().has_failed();
+  while (const std::optional<DueReport> due = link.monitor.poll_report(has_standby, now)) {
     LinkReport report{.echo = due->echo,
                       .echo_age = due->echo_age,
                       .status = get_downlink_status(),
                       .preferred_link = selection_.preferred_link,
                       .standby_link = selection_.standby_link,
-                      .is_overdue = due->is_overdue};
-    const std::optional<LinkId> other = due->uses_other_link ? find_other_link(id) : std::nullopt;
+                      .is_overdue = due->is_overdue && standby};
+    const std::optional<LinkId> other = due->uses_other_link ? standby : std::nullopt;
     if (other) context_.directory.send_link_report(id, *other, due->relay, report);
     // The relay ignores a second report of the same age, and this one may show a new NAT mapping.
     if (other) report.echo_age += 1ms;
@@ -195,7 +204,8 @@ void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
 void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   const std::optional<LinkId> other = find_other_link(link.get_id());
   const bool is_only_link = !other || find_link(*other)->monitor.get_health().has_timeout();
-  const ProofNeed need = link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now));
+  const ProofNeed need =
+      link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now));
   if (need != ProofNeed::kNone && link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
     const std::size_t size = kProofSize * (need == ProofNeed::kOneRelay ? 1 : kHomeServerCount);
     if (!link.egress.try_consume(Priority::kRecovery, size, now)) return;
@@ -229,7 +239,9 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
         other_send_time = std::max(other_send_time, other->monitor.get_evidence_time());
     }
     link->monitor.handle_reachability(context_.directory.get_reachability(link->get_id()));
+    const bool had_failed = link->monitor.get_health().has_failed();
     link->monitor.advance(other_send_time, context_.input_clock.get_time(now));
+    if (!had_failed && link->monitor.get_health().has_failed()) handle_link_failure(*link, now);
   }
   update_ranking(now);
   for (MonitoredLink* link : links_) {
@@ -242,7 +254,8 @@ Duration LinkTable::get_answer_delay(LinkId link) const {
   const LinkSnapshot* snapshot = find_snapshot(link);
   if (snapshot == nullptr) return kAnswerMargin;
   // A queue that has recently been this long may grow as much again within a round trip.
-  return std::max(snapshot->uplink.queue_delay + snapshot->downlink.queue_delay, 2 * snapshot->backlog) +
+  return std::max(snapshot->uplink.queue_delay + snapshot->downlink.queue_delay,
+                  2 * snapshot->backlog) +
          snapshot->uplink.threshold + snapshot->downlink.threshold + kAnswerMargin;
 }
 

@@ -296,8 +296,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
     if (path == nullptr || (path->has_backlog && !needs.is_emergency)) return;
-    if (std::ranges::count(plan.copies, path->id) == 0)
-      plan.copies.push_back(path->id);
+    if (std::ranges::count(plan.copies, path->id) == 0) plan.copies.push_back(path->id);
   };
   const bool is_recovering = plan.suspect_time != kNever;
   const bool is_confirmed = primary.state == PathState::kUsable && !is_recovering;
@@ -476,7 +475,9 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
-  if (delay > time_left && (!can_measure || now - history.send_time < std::max(kMinMeasurementInterval, 2 * (delay - primary.base_delay)))) {
+  if (delay > time_left &&
+      (!can_measure || now - history.send_time <
+                           std::max(kMinMeasurementInterval, 2 * (delay - primary.base_delay)))) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }

@@ -38,7 +38,9 @@ struct LinkLimit {
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
   Duration voice_duration{};  ///< For which the link has been measured with voice, in total.
 
-  [[nodiscard]] Duration get_excess() const { return std::max(queue_delay - threshold, Duration{}); }
+  [[nodiscard]] Duration get_excess() const {
+    return std::max(queue_delay - threshold, Duration{});
+  }
 };
 
 /// Removes the clock offset and the base delay from the transit times to or from one far end.
@@ -84,6 +86,8 @@ class LinkEstimator {
   void record_file_bytes(std::size_t size, TimePoint now);
   /// Lowers the level to 0 and files to their floor, because other devices may be moving too.
   void restart_level(TimePoint now);
+  /// As `restart_level`, but voice keeps its frame size.
+  void start_settling(TimePoint now);
   /// Slows the increase of the level, as a delayed packet does.
   void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;

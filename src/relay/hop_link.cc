@@ -116,7 +116,9 @@ bool HopLink::contradicts_queue(Duration queue_delay) const {
 }
 
 bool HopLink::try_start_proof_request(TimePoint now) {
-  if (now - proof_request_time_ < std::max(kProofRequestInterval, kProofIntervalPerQueueDelay * get_queue_delay())) return false;
+  if (now - proof_request_time_ <
+      std::max(kProofRequestInterval, kProofIntervalPerQueueDelay * get_queue_delay()))
+    return false;
   proof_request_time_ = now;
   return true;
 }

@@ -32,7 +32,8 @@ class LinkMonitorTest : public testing::Test {
       is_last = timeout > end_time;
       now_ = std::clamp(timeout, now_, end_time);
       monitor_.advance(other_link_receives_ ? now_ - kBaseDelay : kDistantPast, now_);
-      while (const auto report = monitor_.poll_report(now_)) reports_.push_back(*report);
+      while (const auto report = monitor_.poll_report(has_standby_, now_))
+        reports_.push_back(*report);
       const ProofNeed need = monitor_.poll_proof_need(!other_link_receives_, now_);
       if (need != ProofNeed::kNone) proofs_.push_back(need);
     }
@@ -81,6 +82,7 @@ class LinkMonitorTest : public testing::Test {
   TimePoint now_{100s};
   unsigned count_ = 0;
   bool other_link_receives_ = false;
+  bool has_standby_ = true;
   std::vector<DueReport> reports_;
   std::vector<ProofNeed> proofs_;
 };
@@ -99,6 +101,25 @@ TEST_F(LinkMonitorTest, AnswersARequestAtOnceAndOtherMediaWithin200Ms) {
   ASSERT_EQ(reports_.size(), 2);
   EXPECT_EQ(reports_[1].echo_age, 200ms);
   EXPECT_FALSE(reports_[1].is_overdue);
+}
+
+TEST_F(LinkMonitorTest, BacklogOutlastsItsQueueAndHalvesEveryTwoSeconds) {
+  receive_flow_reports(1s, 0ms);
+  EXPECT_EQ(get_snapshot().backlog, 0ms);
+  receive_flow_reports(200ms, 200ms);
+  const double backlog_ms = to_milliseconds(get_snapshot().backlog);
+  EXPECT_NEAR(backlog_ms, 195, 5);
+
+  receive_flow_reports(2s, 0ms);
+  EXPECT_EQ(get_snapshot().uplink.queue_delay, 0ms);
+  EXPECT_NEAR(to_milliseconds(get_snapshot().backlog), backlog_ms / 2, 1);
+}
+
+TEST_F(LinkMonitorTest, ProofShowsTheBacklogInSilence) {
+  reachability_.queueing_delay = 100ms;
+  answer_proof();
+
+  EXPECT_NEAR(to_milliseconds(get_snapshot().backlog), 91, 1);
 }
 
 TEST_F(LinkMonitorTest, ControlPacketNeedsNoReport) {
@@ -120,6 +141,18 @@ TEST_F(LinkMonitorTest, OverdueVoiceCausesThreeReportsOfWhichOnlyTheFirstTakesTh
     EXPECT_TRUE(report.is_overdue && report.uses_other_link);
     EXPECT_EQ(report.uses_own_link, &report == reports_.data());
   }
+}
+
+TEST_F(LinkMonitorTest, OverdueVoiceCausesOneReportWithoutAStandby) {
+  has_standby_ = false;
+  receive_voice(100ms);
+  run_for(1s);
+  ASSERT_EQ(reports_.size(), 1);
+  EXPECT_TRUE(reports_[0].uses_own_link);
+
+  receive_packet({});
+  run_for(100ms);
+  EXPECT_EQ(reports_.size(), 1);
 }
 
 TEST_F(LinkMonitorTest, NextPacketEndsTheOverdueReportsAndSaysSo) {
