@@ -153,6 +153,12 @@ void LinkEstimator::start_settling(TimePoint now) {
   files_.restart_rate(now);
 }
 
+void LinkEstimator::restart_route() {
+  LinkEstimator restarted(rules_);
+  restarted.queue_.copy_jitter(queue_);
+  *this = restarted;
+}
+
 LinkLimit LinkEstimator::get_limit(TimePoint now) const {
   const bool is_fresh = queue_.is_fresh(now);
   const bool is_silent = now - voice_time_ > kMaxSampleAge;
