@@ -35,7 +35,6 @@ constexpr Duration kLateFrameMargin = 1500us;
 // A measured queue may consist of this many times the jitter.
 constexpr int kQueueJitterFactor = 3;
 // One packet in this time leaves although it will be late, so that the end of the queue shows.
-// A long queue takes longer to drain, and these packets must not be what fills it.
 constexpr Duration kMinMeasurementInterval = 100ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
@@ -476,9 +475,7 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
-  if (delay > time_left &&
-      (!can_measure || now - history.send_time <
-                           std::max(kMinMeasurementInterval, 2 * (delay - primary.base_delay)))) {
+  if (delay > time_left && (!can_measure || now - history.send_time < kMinMeasurementInterval)) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }

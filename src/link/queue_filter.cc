@@ -46,7 +46,7 @@ void QueueFilter::update_jitter(const Entry& entry) {
   // The changes of a queue are no jitter. They would raise the threshold that detects the queue.
   const Duration interval = entry.send_time - previous.send_time;
   if (interval < kMinIndependentInterval || interval > kMaxSampleAge ||
-      std::min(entry.extra_delay, previous.extra_delay) > kMinThreshold) {
+      std::min(entry.extra_delay, previous.extra_delay) > get_threshold()) {
     return;
   }
   const Duration change = std::min(std::chrono::abs(entry.extra_delay - previous.extra_delay),
