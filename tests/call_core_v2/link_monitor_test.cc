@@ -103,6 +103,25 @@ TEST_F(LinkMonitorTest, AnswersARequestAtOnceAndOtherMediaWithin200Ms) {
   EXPECT_FALSE(reports_[1].is_overdue);
 }
 
+TEST_F(LinkMonitorTest, BacklogOutlastsItsQueueAndHalvesEveryTwoSeconds) {
+  receive_flow_reports(1s, 0ms);
+  EXPECT_EQ(get_snapshot().backlog, 0ms);
+  receive_flow_reports(200ms, 200ms);
+  const double backlog_ms = to_milliseconds(get_snapshot().backlog);
+  EXPECT_NEAR(backlog_ms, 195, 5);
+
+  receive_flow_reports(2s, 0ms);
+  EXPECT_EQ(get_snapshot().uplink.queue_delay, 0ms);
+  EXPECT_NEAR(to_milliseconds(get_snapshot().backlog), backlog_ms / 2, 1);
+}
+
+TEST_F(LinkMonitorTest, ProofShowsTheBacklogInSilence) {
+  reachability_.queueing_delay = 100ms;
+  answer_proof();
+
+  EXPECT_NEAR(to_milliseconds(get_snapshot().backlog), 91, 1);
+}
+
 TEST_F(LinkMonitorTest, ControlPacketNeedsNoReport) {
   receive_packet({}, {}, Content::kControl);
   run_for(10s);
