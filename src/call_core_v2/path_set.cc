@@ -52,7 +52,8 @@ auto rank_control_path(const PathSnapshot& path) {
 /// if it is congested and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
-  if (own == links.end()) return kPrimaryRequestInterval;
+  // A gateway limits its neighbors by these reports.
+  if (own == links.end() || own->is_forwarding) return kPrimaryRequestInterval;
   const bool is_congested = own->uplink.is_congested || own->downlink.is_congested;
   if (!is_congested && !own->downlink.is_settling) return kPrimaryRequestInterval;
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
