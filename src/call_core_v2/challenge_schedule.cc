@@ -147,8 +147,9 @@ bool is_better_pair(const Path& left, const Path& right, TimePoint now) {
 
 TimePoint get_challenge_time(const Path& path, const CheckSituation& situation) {
   const TimePoint now = situation.now;
-  if (path.is_triggered && (!situation.metrics.is_crowded(now) || path.kind == PathKind::kLocal ||
-                            is_needed(path, situation))) {
+  if (path.is_triggered &&
+      (!situation.metrics.is_crowded(now) || situation.metrics.has_spare_capacity() ||
+       path.kind == PathKind::kLocal || is_needed(path, situation))) {
     return now;
   }
   if (situation.demand.activity == Activity::kIdle) return kNever;

@@ -14,6 +14,10 @@ namespace {
 
 // While frames are sent, reviews are at most this far apart.
 constexpr Duration kReviewInterval = 90ms;
+// The estimate of a path's delay and the clock's offset can be wrong by this much together.
+constexpr Duration kMinClockSlack = 20ms;
+// While frames are late, a path that seems to have no more slack than this is not enough.
+constexpr Duration kLateFrameSlack = 15ms;
 // After the last frame, a review starts the checks that follow a talkspurt.
 constexpr Duration kFinalReviewDelay = 65ms;
 
@@ -192,6 +196,7 @@ void Channel::Implementation::assess_delays(TimePoint now) {
 
 bool Channel::Implementation::needs_direct_standby(TimePoint now) const {
   const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
+  if (!calls_.is_empty() && links_.has_spare_capacity()) return true;
   if (links.empty() || !is_talking(now) || links_.is_crew_moving()) return false;
   const v2::LinkSnapshot& link = links.front();
   return link.uplink.is_fresh && !link.uplink.is_congested && !link.downlink.is_congested &&
@@ -214,9 +219,18 @@ bool Channel::Implementation::has_distant_link() const {
   });
 }
 
+bool Channel::Implementation::needs_precise_clock(TimePoint now) const {
+  const PeerClock& clock = clock_.get_clock();
+  if (!clock.is_imprecise()) return false;
+  const std::optional<v2::PathSnapshot> path = sender_.find_primary(now);
+  return path && !path->is_congested &&
+         path->base_delay + clock.get_deadline_margin() + kMinClockSlack > get_min_deadline();
+}
+
 std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint now) const {
   const bool needs_round_trip =
-      !calls_.is_empty() && (receiver_.needs_check() || !clock_.get_clock().is_bounded());
+      !calls_.is_empty() &&
+      (receiver_.needs_check() || !clock_.get_clock().is_bounded() || needs_precise_clock(now));
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
   // The candidates of a silent connection wait for its next keepalive.
   if (!state_.has_due_candidates() || !may_announce_candidates(now)) return std::nullopt;
@@ -287,7 +301,8 @@ void Channel::Implementation::review_paths(TimePoint now) {
                                 : has_transfers_ ? v2::Activity::kTransferring
                                 : has_sessions() ? v2::Activity::kSilent
                                                  : v2::Activity::kIdle;
-  paths_.set_activity(activity, get_min_deadline(), now);
+  const bool needs_slack = !calls_.is_empty() && sender_.has_late_frames(now);
+  paths_.set_activity(activity, get_min_deadline() - (needs_slack ? kLateFrameSlack : 0ms), now);
   paths_.set_prefers_fan_out(calls_.prefers_fan_out(now));
   paths_.advance(now);
   sender_.update_plan(clock_.get_clock().get_peer_margin(), now);

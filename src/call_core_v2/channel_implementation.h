@@ -64,6 +64,8 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
   [[nodiscard]] bool is_talking(TimePoint now) const { return now - talk_time_ < kVoiceDuration; }
   [[nodiscard]] bool has_frames(TimePoint now) const { return now - submit_time_ < kVoiceDuration; }
   [[nodiscard]] bool has_voice(TimePoint now) const;
+  /// Returns whether the clock's margin may reject the peer's first frames, and can be reduced.
+  [[nodiscard]] bool needs_precise_clock(TimePoint now) const;
   [[nodiscard]] bool is_connecting() const;
   [[nodiscard]] bool lacks_path(TimePoint now) const;
   [[nodiscard]] bool has_sessions() const { return has_transfers_ || !calls_.is_empty(); }

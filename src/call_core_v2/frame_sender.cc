@@ -115,7 +115,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
   needs.has_moved = now - move_time_ < kMinMoveInterval;
-  needs.has_late_frames = now - late_time_ < kLateFrameMemory;
+  needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   needs.reported_slack = reported_slack_;
@@ -236,7 +236,8 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
     waiting.push_back(&frame);
   }
   if (waiting.empty()) return;
-  if (primary.queue_delay > kMinQueueDelay) queue_time_ = now;
+  // The bytes that late frames save are worth their loss only if other calls can use them.
+  if (primary.queue_delay > kMinQueueDelay && links_.is_in_crew()) queue_time_ = now;
   StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
   // The report may be of a faster path, as that of a copy.
   if (needs.reported_slack)

@@ -29,6 +29,9 @@ class FrameSender {
   [[nodiscard]] float get_share(TimePoint now) const;
   [[nodiscard]] std::optional<PathSnapshot> find_primary(TimePoint now) const;
   [[nodiscard]] const PathPlan& get_plan() const { return plan_; }
+  [[nodiscard]] bool has_late_frames(TimePoint now) const {
+    return now - late_time_ < kLateFrameMemory;
+  }
   [[nodiscard]] TimePoint get_next_timeout() const { return send_time_; }
 
  private:

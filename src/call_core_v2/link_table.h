@@ -52,6 +52,11 @@ class LinkTable {
   [[nodiscard]] bool is_in_crew() const {
     return has_calls_ && connection_count_ >= kMinCrewPeerCount;
   }
+  /// Returns whether the device has calls, but neither a crew nor a queue that checks could harm.
+  [[nodiscard]] bool has_spare_capacity() const {
+    return has_calls_ && !is_in_crew() && !snapshots_.empty() &&
+           !snapshots_.front().uplink.is_congested && !snapshots_.front().downlink.is_congested;
+  }
   /// Returns whether the crew's other phones may still be moving to the preferred link.
   [[nodiscard]] bool is_crew_moving() const {
     return is_in_crew() && !snapshots_.empty() && snapshots_.front().uplink.is_settling;

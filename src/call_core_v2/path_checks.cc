@@ -82,6 +82,8 @@ void PathChecks::plan_spare_checks(const CheckSituation& situation) {
               open->challenge_count == 0 ? open->answer_time + kMappingRefreshInterval
                                          : get_backoff_time(*open, situation),
               Priority::kUpkeep);
+  } else if (untried != nullptr && metrics_.has_spare_capacity()) {
+    add_check(*untried, get_backoff_time(*untried, situation), Priority::kRecovery);
   } else if (untried != nullptr && !situation.is_crowded) {
     add_check(*untried, get_backoff_time(*untried, situation), Priority::kExploration);
   }

@@ -41,6 +41,7 @@ class PathMetrics {
   [[nodiscard]] Duration get_challenge_timeout(const Path& path) const;
   /// Returns the relayed path of `link` that is most likely to work, or null.
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
+  [[nodiscard]] bool has_spare_capacity() const { return links_.has_spare_capacity(); }
   [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
   [[nodiscard]] bool is_crew_moving() const { return links_.is_crew_moving(); }
   [[nodiscard]] bool is_link_up(LinkId link) const;

@@ -556,6 +556,10 @@ std::optional<PathId> PathSet::find_control_path(TimePoint now) const {
 
 std::optional<PathId> PathSet::find_reply_path(LinkId link, TimePoint now) const {
   const Path* path = metrics_.find_relayed_path(link, now);
+  if (path != nullptr && !path->is_in_doubt()) return path->id;
+  // The link may only receive.
+  const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
+  if (primary != nullptr && primary->state == PathState::kUsable) return primary->id;
   return path != nullptr ? path->id : find_control_path(now);
 }
 

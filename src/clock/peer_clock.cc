@@ -324,6 +324,10 @@ bool PeerClock::needs_round_trip(Duration slack) const {
          (may_improve || arrival_time_ - round_trip_time_ > kMinRoundTripInterval);
 }
 
+bool PeerClock::is_imprecise() const {
+  return round_trip_count_ < kInitialRoundTripCount && max_error_ > kAsymmetryMargin;
+}
+
 bool PeerClock::is_drift_critical(Duration slack) const {
   const Duration age = arrival_time_ - round_trip_time_;
   return age > kMinRoundTripInterval &&

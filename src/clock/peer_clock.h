@@ -67,6 +67,8 @@ class PeerClock {
   /// Returns whether the receiver should start a round trip, after the last inbound packet carried
   /// a frame with `slack` until its expiry. `slack` is negative for a dropped frame.
   [[nodiscard]] bool needs_round_trip(Duration slack) const;
+  /// Returns whether the margin exceeds the usual one, and the first round trips are still to come.
+  [[nodiscard]] bool is_imprecise() const;
   /// Returns whether drift may have widened the margin by more than `slack` since the last round
   /// trip. The answer to a new one then arrives before the margin makes such frames late.
   [[nodiscard]] bool is_drift_critical(Duration slack) const;
