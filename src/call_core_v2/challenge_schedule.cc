@@ -28,10 +28,8 @@ bool has_silent_far_end(const Path& path, const CheckSituation& situation) {
   return remote != nullptr && remote->is_silent;
 }
 
-/// Returns whether no relay joins the links of `path` within the deadline.
 bool lacks_timely_relay(const Path& path, const CheckSituation& situation) {
-  const std::optional<Duration> delay = situation.table.find_relayed_delay(path);
-  return delay && !situation.demand.is_timely(*delay);
+  return lacks_timely_backup(path, situation.table, situation.demand);
 }
 
 /// Returns whether a better pair makes the check of `path` needless for now.
@@ -102,7 +100,7 @@ TimePoint get_resumption_time(const Path& path, const CheckSituation& situation)
   const bool is_preferable =
       metrics.get_base_delay(path) + kDecisiveDelayGain <= metrics.get_base_delay(*primary) ||
       (path.kind < primary->kind &&
-       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now)));
+       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now) || lacks_timely_relay(path, situation)));
   return is_preferable ? path.check_time + kAdoptionInterval : kNever;
 }
 

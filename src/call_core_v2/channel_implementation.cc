@@ -204,12 +204,13 @@ bool Channel::Implementation::needs_direct_standby(TimePoint now) const {
 bool Channel::Implementation::may_announce_candidates(TimePoint now) const {
   // Voice reaches a new link through the relays, but files name it.
   const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
-  return has_transfers_ || links.empty() || needs_direct_standby(now) ||
+  return has_transfers_ || links.empty() || needs_direct_standby(now) || has_distant_link() ||
          !(links.front().uplink.is_congested || links.front().uplink.is_settling);
 }
 
 bool Channel::Implementation::has_distant_link() const {
   if (calls_.is_empty()) return false;
+  if (paths_.has_distant_relays()) return true;
   const Duration max_delay = get_min_deadline() - clock_.get_clock().get_peer_margin();
   return std::ranges::any_of(links_.get_snapshots(), [&](const v2::LinkSnapshot& link) {
     return link.state == v2::LinkState::kUp && link.role <= v2::LinkRole::kStandby &&

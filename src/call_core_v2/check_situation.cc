@@ -16,6 +16,11 @@ bool PathDemand::is_timely(Duration base_delay) const {
   return min_deadline == Duration{} || base_delay + kDeadlineMargin <= min_deadline;
 }
 
+bool lacks_timely_backup(const Path& path, const PathTable& table, const PathDemand& demand) {
+  const std::optional<Duration> delay = table.find_backup_relay_delay(path);
+  return delay && !demand.is_timely(*delay + kMinRelayedSlack);
+}
+
 CheckSituation assess_situation(const PathTable& table, const PathMetrics& metrics,
                                 const PathDemand& demand, TimePoint now) {
   const Path* primary = demand.primary ? table.find_path(*demand.primary) : nullptr;

@@ -78,9 +78,8 @@ std::optional<ServerId> GroupSender::select_relay(LinkId link, ServerId listener
                                                   TimePoint now) {
   const std::optional<ServerId> copying_relay = get_prober(link).select_copying_relay(now);
   if (!copying_relay) return std::nullopt;
-  const LinkMonitor& monitor = links_.get_monitor(link);
   const Duration detour =
-      monitor.get_base_rtt(*copying_relay) - monitor.get_base_rtt(listener_relay);
+      links_.get_base_rtt(link, *copying_relay) - links_.get_base_rtt(link, listener_relay);
   return detour > kMaxDetour ? listener_relay : *copying_relay;
 }
 

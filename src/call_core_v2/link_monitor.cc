@@ -314,11 +314,14 @@ Duration LinkMonitor::get_base_delay() const {
   return home_rtt_ ? *home_rtt_ / 2 : kInitialBaseDelay;
 }
 
-Duration LinkMonitor::get_base_rtt(ServerId relay) const {
+std::optional<Duration> LinkMonitor::find_measured_rtt(ServerId relay) const {
   const auto uplink = std::ranges::find(uplinks_, relay, &Uplink::relay);
-  if (uplink != uplinks_.end()) return uplink->min_rtt;
+  return uplink == uplinks_.end() ? std::nullopt : std::optional(uplink->min_rtt);
+}
+
+Duration LinkMonitor::get_home_rtt(ServerId home) const {
   const auto& bindings = link_.candidates.bindings;
-  const auto* binding = std::ranges::find(bindings, relay, &RelayBinding::server);
+  const auto* binding = std::ranges::find(bindings, home, &RelayBinding::server);
   return 2 * (get_base_delay() + (binding != bindings.end() ? binding->extra_delay : Duration{}));
 }
 

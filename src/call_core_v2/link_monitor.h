@@ -50,8 +50,10 @@ class LinkMonitor {
   /// A frame that a peer should have sent directly to this link is overdue at `now`.
   void record_overdue_frame(TimePoint now);
   [[nodiscard]] LinkSnapshot get_snapshot(TimePoint now) const;
-  /// Returns the least RTT to `relay`, or an estimate from the nearest home.
-  [[nodiscard]] Duration get_base_rtt(ServerId relay) const;
+  /// Returns the least RTT of the flows to `relay`.
+  [[nodiscard]] std::optional<Duration> find_measured_rtt(ServerId relay) const;
+  /// Returns the least RTT of the proofs to `home`, or to the nearest home if it has no binding.
+  [[nodiscard]] Duration get_home_rtt(ServerId home) const;
 
   // Input of the device.
 

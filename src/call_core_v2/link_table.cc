@@ -175,6 +175,7 @@ void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
                       .preferred_link = selection_.preferred_link,
                       .standby_link = selection_.standby_link,
                       .is_overdue = due->is_overdue};
+    report.status.base_delay = get_monitor(selection_.preferred_link).get_home_rtt(due->relay) / 2;
     const std::optional<LinkId> other = due->uses_other_link ? find_other_link(id) : std::nullopt;
     if (other) context_.directory.send_link_report(id, *other, due->relay, report);
     // The relay ignores a second report of the same age, and this one may show a new NAT mapping.
@@ -223,6 +224,28 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
     if (!holds_reports(*link)) send_reports(*link, now);
     send_proofs(*link, now);
   }
+}
+
+Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
+  const MonitoredLink& local = *find_link(link);
+  if (const std::optional<Duration> rtt = local.monitor.find_measured_rtt(relay)) return *rtt;
+  const auto& homes = local.candidates.bindings;
+  const auto* home = std::ranges::find(homes, relay, &RelayBinding::server);
+  if (home == homes.end()) {
+    home = std::ranges::find_if(homes, [&](const RelayBinding& each) {
+      return context_.directory.get_pool_map().shares_zone(each.server, relay);
+    });
+  }
+  return local.monitor.get_home_rtt(home == homes.end() ? relay : home->server);
+}
+
+bool LinkTable::is_zone_silent(LinkId link, ServerId relay) const {
+  const LinkReachability& reachability = context_.directory.get_reachability(link);
+  if (reachability.silent_homes.empty()) return false;
+  const bool is_home = std::ranges::count(reachability.bindings, relay, &RelayBinding::server) > 0;
+  return std::ranges::any_of(reachability.silent_homes, [&](ServerId home) {
+    return home == relay || (!is_home && context_.directory.get_pool_map().shares_zone(home, relay));
+  });
 }
 
 Duration LinkTable::get_answer_delay(LinkId link) const {

@@ -28,6 +28,8 @@ struct MonitoredLink : LocalLink {
   LinkMonitor monitor{*this};
   LinkEgress egress;
   FilePathCounter file_paths;
+  TimePoint return_time = kDistantPast;  ///< It was heard after being down, if only from a neighbor.
+  TimePoint relay_receive_time = kDistantPast;  ///< Of any datagram from the address of a relay.
 };
 
 /// The links of the device. It ranks them, and sends their reports and proofs. A change of a
@@ -53,9 +55,14 @@ class LinkTable {
   [[nodiscard]] FilePathCounter& get_file_paths(LinkId link) { return find_link(link)->file_paths; }
   /// Returns how much longer than the base RTT an answer on `link` may take.
   [[nodiscard]] Duration get_answer_delay(LinkId link) const;
+  /// Returns the least RTT from `link` to `relay`, or to the home in its zone if no flow has
+  /// measured it. Precondition: the link exists.
+  [[nodiscard]] Duration get_base_rtt(LinkId link, ServerId relay) const;
+  /// Returns whether a home in the zone of `relay` does not answer on `link`, while another does.
+  [[nodiscard]] bool is_zone_silent(LinkId link, ServerId relay) const;
   /// Returns how long after its request a flow report is overdue. Precondition: the link exists.
   [[nodiscard]] Duration get_report_timeout(LinkId link, ServerId relay) const {
-    return find_link(link)->monitor.get_base_rtt(relay) + get_answer_delay(link);
+    return get_base_rtt(link, relay) + get_answer_delay(link);
   }
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }

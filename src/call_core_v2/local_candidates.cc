@@ -25,10 +25,7 @@ CandidateChange LocalCandidates::update_set(LinkTable& links, const DirectoryCli
     LinkCandidates candidates = describe_link(*link, reachability, is_down(link));
     change = std::max(change, classify_change(link->candidates, candidates));
     rebind_time_ = std::max(rebind_time_, reachability.rebind_time);
-    LinkReturn& link_return = returns_.at(to_underlying(id));
-    if (link->is_silent() && !candidates.is_silent) link_return.time = now;
-    if (!link_return.is_responsive && reachability.is_responsive) link_return.pool_time = now;
-    link_return.is_responsive = reachability.is_responsive;
+    if (link->is_silent() && !candidates.is_silent) links.find_link(id)->return_time = now;
     // A NAT often changes the mappings of all its phones, whose recoveries then share the link.
     if (is_nat_rebind(link->candidates, candidates)) links.handle_move(id, now);
     set_.links.push_back(candidates);

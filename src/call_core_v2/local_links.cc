@@ -73,18 +73,19 @@ bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
   return std::ranges::any_of(get_links(), [&](const LocalLink* link) {
     const LinkId id = link->get_id();
     const LinkReachability& reachability = implementation_->context.directory.get_reachability(id);
-    const v2::LinkReturn& link_return = implementation_->candidates.get_return(id);
+    const v2::MonitoredLink& monitored = *implementation_->find_link(id);
     // A full queue may drop every request, and then leaves no sample of its delay.
-    return link_return.time > time && !link->is_silent() &&
+    return monitored.return_time > time && !link->is_silent() &&
            (implementation_->get_monitor(id).is_uplink_congested(now) ||
             reachability.queueing_delay > kOverloadQueueDelay ||
-            (!reachability.is_responsive && link_return.pool_time > time));
+            (!reachability.is_responsive && monitored.relay_receive_time >= monitored.return_time));
   });
 }
 
 MutableByteView LocalLinks::handle_relay_datagram(const Route& route, ServerId relay,
                                                   MutableByteView datagram, TimePoint now) {
   implementation_->pending_trailer.reset();
+  if (v2::MonitoredLink* link = implementation_->find_link(route.link)) link->relay_receive_time = now;
   if (is_hop_message(datagram)) {
     implementation_->handle_flow_report(route.link, relay, datagram, now);
     return {};

@@ -56,10 +56,15 @@ void apply_limit(const LinkLimit& limit, PathSnapshot& snapshot) {
 
 }  // namespace
 
-void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
+void PathMetrics::set_peer_status(const DownlinkStatus& status, std::optional<ServerId> relay,
+                                  TimePoint now) {
   const Duration base_delay = peer_status_.base_delay;
   peer_status_ = status;
-  if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
+  if (relay) {
+    reporting_relay_ = *relay;
+  } else {
+    peer_status_.base_delay = base_delay;
+  }
   peer_status_time_ = now;
   // A standby that takes no copies is contended too, and leaves a direct path without protection.
   const auto link_count =
@@ -141,7 +146,7 @@ bool PathMetrics::is_ready(const Path& path, TimePoint now) const {
 
 Duration PathMetrics::get_uplink_delay(const Path& path) const {
   const LinkSnapshot* link = links_.find_snapshot(path.link);
-  return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+  return links_.get_base_rtt(path.link, path.get_relay()) / 2 +
          (link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold);
 }
 
@@ -157,11 +162,14 @@ const LinkCandidates* PathMetrics::find_listener_link(ServerId relay) const {
 Duration PathMetrics::get_listener_delay(ServerId relay) const {
   const LinkCandidates* link = find_listener_link(relay);
   if (link == nullptr) return kDefaultPoolDelay;
-  const auto* binding = std::ranges::find(link->bindings, relay, &RelayBinding::server);
+  const auto get_extra_delay = [link](ServerId server) -> Duration {
+    const auto* binding = std::ranges::find(link->bindings, server, &RelayBinding::server);
+    return binding == link->bindings.end() ? Duration{} : binding->extra_delay;
+  };
   // The listener's report names the link that it uses, which need not be its fastest. A lower
   // delay is that of a link that has failed since.
-  return std::max(peer_status_.base_delay, get_pool_delay(link)) +
-         (binding == link->bindings.end() ? Duration{} : Duration(binding->extra_delay));
+  return std::max(peer_status_.base_delay - get_extra_delay(reporting_relay_), get_pool_delay(link)) +
+         get_extra_delay(relay);
 }
 
 std::optional<SocketAddress> PathMetrics::find_address(const Path& path) const {
@@ -214,7 +222,7 @@ PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint 
 
 Duration PathMetrics::get_base_delay(const Path& path) const {
   if (path.is_relayed()) {
-    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+    return links_.get_base_rtt(path.link, path.get_relay()) / 2 +
            get_listener_delay(path.get_relay());
   }
   if (path.traffic && path.traffic->meter)
@@ -238,11 +246,16 @@ void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
   preference_end_time_ = now + kPreferenceDuration;
 }
 
+bool PathMetrics::is_relay_in_doubt(const Path& path, TimePoint now) const {
+  return has_relay_failed(path, now) ||
+         (path.state != PathState::kUsable && links_.is_zone_silent(path.link, path.get_relay()));
+}
+
 Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
   if (path.is_relayed()) {
     const int doubt_count = std::min<int>(path.challenge_count, kMaxUnansweredCount) / 2 +
                             (path.origin == PathOrigin::kUnlisted ? 1 : 0) +
-                            (links_.has_relay_failed(path.get_relay(), now) ? 1 : 0);
+                            (is_relay_in_doubt(path, now) ? 1 : 0);
     const bool is_unverified = now < preference_end_time_ && path.get_relay() != preferred_relay_;
     return doubt_count * kDoubtPenalty + (is_unverified ? kDoubtPenalty / 2 : Duration{});
   }

@@ -14,8 +14,8 @@ class PathMetrics {
   PathMetrics(const CoreContext& context, LinkTable& links, const PathTable& table)
       : context_(context), links_(links), table_(table) {}
 
-  /// `status.base_delay` is zero if unknown.
-  void set_peer_status(const DownlinkStatus& status, TimePoint now);
+  /// `status.base_delay` is the peer's delay from `relay`, and is ignored without one.
+  void set_peer_status(const DownlinkStatus& status, std::optional<ServerId> relay, TimePoint now);
 
   /// Makes the other relays costlier for a moment, because `relay` has just answered.
   void prefer_relay(ServerId relay, TimePoint now);
@@ -65,6 +65,7 @@ class PathMetrics {
   [[nodiscard]] std::optional<SocketAddress> find_address(const Path& path) const;
   /// Returns the one-way delay from `relay` to the peer.
   [[nodiscard]] Duration get_listener_delay(ServerId relay) const;
+  [[nodiscard]] bool is_relay_in_doubt(const Path& path, TimePoint now) const;
   [[nodiscard]] Duration get_penalty(const Path& path, TimePoint now) const;
 
   const CoreContext& context_;
@@ -75,6 +76,7 @@ class PathMetrics {
   TimePoint peer_contention_time_ = kDistantPast;
   TimePoint preference_end_time_ = kDistantPast;
   ServerId preferred_relay_{};
+  ServerId reporting_relay_{};  ///< To which `peer_status_.base_delay` refers.
 };
 
 }  // namespace roamlink::v2

@@ -154,7 +154,7 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   links_.get_monitor(path->link)
       .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
                           answer->sent_count, answer->received_count, now);
-  if (report.listener) metrics_.set_peer_status(*report.listener, now);
+  if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report.unanswered, answer->send_time);
   if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
     // In a pause, no later report would show that the relay has got its proof.
@@ -267,7 +267,7 @@ void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
 void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
                               TimePoint now) {
   const Feedback& feedback = *payload.feedback;
-  if (feedback.link_status) metrics_.set_peer_status(feedback.link_status->downlink, now);
+  if (feedback.link_status) metrics_.set_peer_status(feedback.link_status->downlink, std::nullopt, now);
   const std::span<PacketLog::Entry> entries = packets_.apply_feedback(feedback);
   for (const PacketLog::Entry& entry : entries) {
     if (entry.fate != PacketLog::Fate::kArrived) continue;
@@ -554,6 +554,13 @@ std::optional<PathId> PathSet::find_control_path(TimePoint now) const {
     if (!best || rank_control_path(snapshot) < rank_control_path(*best)) best = snapshot;
   }
   return best ? std::optional(best->id) : std::nullopt;
+}
+
+bool PathSet::has_distant_relays() const {
+  return std::ranges::any_of(table_.get_paths(), [this](const Path& path) {
+    return !path.is_relayed() && metrics_.is_link_up(path.link) &&
+           lacks_timely_backup(path, table_, demand_);
+  });
 }
 
 std::optional<PathId> PathSet::find_reply_path(LinkId link, TimePoint now) const {

@@ -115,6 +115,8 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<PathSnapshot> find_snapshot(PathId id, TimePoint now) const;
   /// Returns the path for a packet without media: the primary or the cheapest that may work.
   [[nodiscard]] std::optional<PathId> find_control_path(TimePoint now) const;
+  /// Returns whether a link that is up needs direct paths, because its relays are too distant.
+  [[nodiscard]] bool has_distant_relays() const;
   /// Returns the path that leads back to the source of `packet`, if that is direct and known.
   [[nodiscard]] std::optional<PathId> find_reverse_path(const IncomingPacket& packet) const;
   [[nodiscard]] std::vector<PathStatus> get_statuses(TimePoint now) const;

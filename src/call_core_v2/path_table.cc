@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "call_core/local_links.h"
-#include "call_core/relay_detour.h"
 
 namespace roamlink::v2 {
 namespace {
@@ -84,17 +83,18 @@ const LinkCandidates* PathTable::find_remote_link(const Path& path) const {
   return path.remote_link ? peer_candidates_.find_link(*path.remote_link) : nullptr;
 }
 
-std::optional<Duration> PathTable::find_relayed_delay(const Path& path) const {
+std::optional<Duration> PathTable::find_backup_relay_delay(const Path& path) const {
   const LinkCandidates& local = context_.links.find_link(path.link)->candidates;
   const LinkCandidates* remote = find_remote_link(path);
   if (remote == nullptr || remote->bindings.empty() || remote->is_silent || local.is_silent ||
       local.pool_delay == Duration{} || remote->pool_delay == Duration{}) {
     return std::nullopt;
   }
-  Duration detour = Duration::max();
+  absl::InlinedVector<Duration, kHomeServerCount> delays;
   for (const RelayBinding& binding : remote->bindings)
-    detour = std::min(detour, get_relay_detour(local, binding));
-  return local.pool_delay + remote->pool_delay + detour;
+    delays.push_back(links_.get_base_rtt(path.link, binding.server) / 2 + binding.extra_delay);
+  std::ranges::sort(delays);
+  return remote->pool_delay + delays[std::min<std::size_t>(1, delays.size() - 1)];
 }
 
 void PathTable::release_traffic(Path& path) {

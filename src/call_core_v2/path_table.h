@@ -34,9 +34,9 @@ class PathTable {
   /// Returns null for a relayed path, and if the peer has not announced the link.
   [[nodiscard]] const LinkCandidates* find_remote_link(const Path& path) const;
 
-  /// Returns the least one-way delay through a relay between the links of the direct `path`, if
-  /// both have measured the pool.
-  [[nodiscard]] std::optional<Duration> find_relayed_delay(const Path& path) const;
+  /// Returns the one-way delay between the links of the direct `path` through their second nearest
+  /// relay, or their only one, if both have measured the pool.
+  [[nodiscard]] std::optional<Duration> find_backup_relay_delay(const Path& path) const;
 
   void set_peer_candidates(CandidateSet set);
   /// Applies the current local links and pool map.

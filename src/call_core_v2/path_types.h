@@ -15,6 +15,10 @@ namespace roamlink::v2 {
 /// A direct path that is this much faster than a relayed one is preferred also on a contended link.
 inline constexpr Duration kDecisiveDelayGain = 20ms;
 
+/// A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
+/// preferred there if it and another one leave this much of the deadline for jitter.
+inline constexpr Duration kMinRelayedSlack = 8ms;
+
 /// Voice that has met no queue for this long after a move shows that the new link has room.
 inline constexpr Duration kMeasuredMoveAge = 600ms;
 

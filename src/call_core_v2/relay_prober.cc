@@ -158,7 +158,7 @@ bool RelayProber::advance(TimePoint now) {
     if (relay.timeout_count > 0) {
       relay.timeout_count = kMaxTimeoutCount;
       failure_time_ = now;
-      if (answer_time_ < relay.overdue_send_time + links_.get_monitor(link_).get_base_rtt(id))
+      if (answer_time_ < relay.overdue_send_time + links_.get_base_rtt(link_, id))
         silence_time_ = now;
       continue;
     }

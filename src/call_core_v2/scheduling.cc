@@ -10,9 +10,6 @@ namespace {
 
 // A path replaces the primary if it is this much cheaper, which is more than jitter explains.
 constexpr Duration kSwitchMargin = 10ms;
-// A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
-// preferred there if it leaves this much of the deadline for jitter.
-constexpr Duration kMinRelayedSlack = 8ms;
 // A congested link at this level has no bytes to spare.
 constexpr float kMaxScarceLevel = 0.15F;
 // A link with such a queue takes no optional copies.
@@ -95,6 +92,8 @@ class PathSelection {
     }
     has_relayed_slack_ =
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
+    const PathSnapshot* backup = relayed == nullptr ? nullptr : find_other_relay(*relayed, relayed->link);
+    has_backup_slack_ = backup == nullptr || needs.deadline - backup->base_delay >= kMinRelayedSlack;
   }
 
   /// `suspect_time` is the start of the current recovery, or `kNever`.
@@ -231,7 +230,7 @@ class PathSelection {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
       const bool is_decisive = path.base_delay + kDecisiveDelayGain <= relayed_delay_;
-      const bool is_costly = path.is_contended && !is_decisive && has_relayed_slack_;
+      const bool is_costly = path.is_contended && !is_decisive && has_relayed_slack_ && has_backup_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -251,6 +250,7 @@ class PathSelection {
   Duration least_delay_ = Duration::max();  ///< Of the paths that may work.
   Duration relayed_delay_{};
   bool has_relayed_slack_ = false;
+  bool has_backup_slack_ = false;  ///< Of the relay that would replace the best.
 };
 
 /// Returns whether a working primary has a copy on a standby for which `has_room` holds.

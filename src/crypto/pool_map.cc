@@ -174,6 +174,16 @@ HomeServers PoolMap::get_next_home_servers(DeviceId device) const {
   return select_servers(device, ServerState::kLeaving);
 }
 
+bool PoolMap::shares_zone(ServerId left, ServerId right) const {
+  const auto find_zone_index = [this](ServerId id) -> std::optional<std::uint16_t> {
+    const auto placement = std::ranges::lower_bound(placements_, id, {}, &Placement::id);
+    if (placement == placements_.end() || placement->id != id) return std::nullopt;
+    return placement->zone_index;
+  };
+  const std::optional<std::uint16_t> zone_index = find_zone_index(left);
+  return zone_index && zone_index == find_zone_index(right);
+}
+
 HomeServers PoolMap::select_servers(DeviceId device, ServerState excluded_state) const {
   // A rank has three fields, from the highest bit: the server is eligible, no server of its zone
   // is selected, and the hash. Each round takes the highest rank.

@@ -153,6 +153,8 @@ class PoolMap {
   [[nodiscard]] HomeServers get_home_servers(DeviceId device) const;
   /// Selects among the active and joining servers: the result after the membership change.
   [[nodiscard]] HomeServers get_next_home_servers(DeviceId device) const;
+  /// Returns false if either server is unknown or pending.
+  [[nodiscard]] bool shares_zone(ServerId left, ServerId right) const;
 
  private:
   /// The fields of a server that placement reads.

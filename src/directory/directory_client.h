@@ -34,6 +34,8 @@ struct LinkReachability {
   bool has_symmetric_nat = false;
   /// Includes new bindings whose proof is in flight, so that peers use them without delay.
   absl::InlinedVector<RelayBinding, 3> bindings;
+  /// The homes that have not answered their last request, while another has. Raises no event.
+  absl::InlinedVector<ServerId, 3> silent_homes;
   /// The smoothed RTT to the nearest home server; absent until one has answered on this link.
   std::optional<Duration> server_rtt;
   Duration min_server_rtt{};        ///< Its lowest sample, or zero.

@@ -586,6 +586,8 @@ LinkReachability LinkBindings::compute_reachability() const {
                            .asymmetry = reachability_.asymmetry,
                            .rebind_time = reachability_.rebind_time};
   for (const Slot& slot : slots_) {
+    if (!slot.state.is_answering() && has_answering_relay())
+      updated.silent_homes.push_back(slot.binding.server);
     if (!is_advertised(slot)) continue;
     updated.bindings.push_back(slot.binding);
     add_observation(updated, slot.state.get_observed_address());
@@ -612,9 +614,9 @@ void LinkBindings::update_reachability() {
     return std::tie(value.reflexive_addresses, value.has_symmetric_nat, value.bindings,
                     value.is_responsive);
   };
-  if (get_fields(updated) == get_fields(reachability_)) return;
+  const bool has_changed = get_fields(updated) != get_fields(reachability_);
   reachability_ = std::move(updated);
-  context_.raise_event(directory_event::ReachabilityChanged{link_});
+  if (has_changed) context_.raise_event(directory_event::ReachabilityChanged{link_});
 }
 
 TimePoint LinkBindings::get_next_timeout() const {

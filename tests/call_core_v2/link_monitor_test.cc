@@ -204,7 +204,7 @@ TEST_F(LinkMonitorTest, MeasuresEachDirectionAcrossClockOffsetsAndWrappingHopTim
 
   receive_flow_reports(20s, 0ms);
   EXPECT_EQ(get_snapshot().uplink.level, 1);
-  EXPECT_NEAR(to_milliseconds(monitor_.get_base_rtt(kRelay)), 50, 0.5);
+  EXPECT_NEAR(to_milliseconds(monitor_.find_measured_rtt(kRelay).value()), 50, 0.5);
   receive_flow_reports(200ms, 30ms);
   EXPECT_NEAR(to_milliseconds(get_snapshot().uplink.queue_delay), 30, 1);
   EXPECT_GT(monitor_.get_feedback(now_).decrease_time, now_ - 200ms);
