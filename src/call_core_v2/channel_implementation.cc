@@ -137,8 +137,9 @@ void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot&
       const auto check = std::ranges::find_if(
           checks, [&](const v2::DueCheck& each) { return each.path == path.id && !each.is_probe; });
       if (check == checks.end()) return;
-      payload.requests_challenge = check->requests_challenge;
-      return attach_challenge(path.id, payload, now);
+      if (!check->requests_challenge) return attach_challenge(path.id, payload, now);
+      payload.requests_challenge = true;
+      return paths_.record_challenge_request(path.id, now);
     }
     case DueField::kLivenessCheck:
       if (!liveness_.has_check()) return;

@@ -239,13 +239,13 @@ Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
   return local.monitor.get_home_rtt(home == homes.end() ? relay : home->server);
 }
 
-bool LinkTable::is_zone_silent(LinkId link, ServerId relay) const {
+bool LinkTable::is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) const {
   const LinkReachability& reachability = context_.directory.get_reachability(link);
-  if (reachability.silent_homes.empty()) return false;
-  const bool is_home = std::ranges::count(reachability.bindings, relay, &RelayBinding::server) > 0;
-  return std::ranges::any_of(reachability.silent_homes, [&](ServerId home) {
-    return home == relay || (!is_home && context_.directory.get_pool_map().shares_zone(home, relay));
-  });
+  const auto shares_zone = [&](ServerId other) {
+    return context_.directory.get_pool_map().shares_zone(other, relay);
+  };
+  return std::ranges::any_of(reachability.silent_homes, shares_zone) ||
+         std::ranges::any_of(failures_.list_failed_relays(now), shares_zone);
 }
 
 Duration LinkTable::get_answer_delay(LinkId link) const {

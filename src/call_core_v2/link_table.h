@@ -28,6 +28,7 @@ struct MonitoredLink : LocalLink {
   LinkMonitor monitor{*this};
   LinkEgress egress;
   FilePathCounter file_paths;
+  TimePoint request_time = kDistantPast;  ///< Of the last request for a flow report.
   TimePoint return_time = kDistantPast;  ///< It was heard after being down, if only from a neighbor.
   TimePoint relay_receive_time = kDistantPast;  ///< Of any datagram from the address of a relay.
 };
@@ -58,8 +59,8 @@ class LinkTable {
   /// Returns the least RTT from `link` to `relay`, or to the home in its zone if no flow has
   /// measured it. Precondition: the link exists.
   [[nodiscard]] Duration get_base_rtt(LinkId link, ServerId relay) const;
-  /// Returns whether a home in the zone of `relay` does not answer on `link`, while another does.
-  [[nodiscard]] bool is_zone_silent(LinkId link, ServerId relay) const;
+  /// Returns whether a relay in the zone of `relay` has failed, or is a silent home of `link`.
+  [[nodiscard]] bool is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) const;
   /// Returns how long after its request a flow report is overdue. Precondition: the link exists.
   [[nodiscard]] Duration get_report_timeout(LinkId link, ServerId relay) const {
     return get_base_rtt(link, relay) + get_answer_delay(link);

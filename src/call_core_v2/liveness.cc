@@ -26,13 +26,17 @@ constexpr Duration kHoldReportDelay = 700ms;
 // Without a session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
 
-/// Returns the path number `index`, modulo their count, of those that satisfy `predicate`.
+/// Returns the path number `index`, modulo their count, of those that satisfy `predicate`. Paths whose link or relay is in doubt count only if all are.
 template <typename Predicate>
 std::optional<PathId> select_in_turn(std::span<const PathSnapshot> paths, std::size_t index,
                                      const Predicate& predicate) {
+  const auto is_promising = [&](const PathSnapshot& path) {
+    return predicate(path) && path.kind == PathKind::kRelayed && path.state < PathState::kSuspect && !path.is_relay_in_doubt;
+  };
+  const bool has_promising_path = std::ranges::any_of(paths, is_promising);
   absl::InlinedVector<PathId, 16> ids;
   for (const PathSnapshot& path : paths) {
-    if (predicate(path)) ids.push_back(path.id);
+    if (has_promising_path ? is_promising(path) : predicate(path)) ids.push_back(path.id);
   }
   if (ids.empty()) return std::nullopt;
   // The order of `paths` changes with their states.
@@ -125,7 +129,7 @@ Duration Liveness::get_retry_interval(const Demand& demand) const {
   // Frames keep asking the relays, so a congested link spares the search beside them.
   if (demand.needs_path && is_congested_ && !demand.check && has_confirmed_path_before())
     return kCongestedAttemptInterval;
-  if (demand.needs_path) return kMinAttemptInterval;
+  if (demand.needs_path) return std::max(kMinAttemptInterval, rtt_ * 5 / 4);
   const bool is_final = attempt_time_ - get_evidence_time() >= kFinalSearchAge;
   const Duration min_interval =
       demand.check == Priority::kRecovery ? kMinAttemptInterval : kMinSilentRetryInterval;

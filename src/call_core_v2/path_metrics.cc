@@ -251,7 +251,7 @@ void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
 
 bool PathMetrics::is_relay_in_doubt(const Path& path, TimePoint now) const {
   return has_relay_failed(path, now) ||
-         (path.state != PathState::kUsable && links_.is_zone_silent(path.link, path.get_relay()));
+         (path.state != PathState::kUsable && links_.is_zone_in_doubt(path.link, path.get_relay(), now));
 }
 
 Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
@@ -302,6 +302,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (path.is_relayed()) {
     snapshot.is_speculative =
         local.candidates.pool_delay == Duration{} && path.answer_time == kDistantPast;
+    snapshot.is_relay_in_doubt = is_relay_in_doubt(path, now);
     snapshot.level = std::min(snapshot.level, peer.level);
     snapshot.queue_delay += peer.queue_delay;
     // The listener does not report its jitter, which is assumed to be the same.

@@ -418,7 +418,7 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   if (!requests_report) return;
   traffic.request_time = now;
   if (path->is_relayed()) {
-    path->check_time = now;
+    path->check_time = links_.find_link(path->link)->request_time = now;
     if (path->state == PathState::kUnvalidated) path->state = PathState::kValidating;
     checks_.record_check(id, /*is_probe=*/true, now);
   } else if (realtime_number) {

@@ -90,6 +90,8 @@ class PathSet final : public FlowObserver {
                                                        TimePoint now);
   /// The caller must send the token on the path `id` and nowhere else.
   [[nodiscard]] ChallengeToken create_challenge(PathId id, TimePoint now);
+  /// A packet on the relayed path `id` has asked the peer for challenges. It needs no answer.
+  void record_challenge_request(PathId id, TimePoint now) { checks_.record_check(id, /*is_probe=*/false, now); }
   /// Call for every flow packet, probes included, and for every packet on a direct path.
   /// A flow packet's hop time must be that of `now`.
   void record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,

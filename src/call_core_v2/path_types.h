@@ -58,6 +58,8 @@ struct PathSnapshot {
   bool has_shortage = false;
   /// Relayed, from a link on which no relay has answered yet, as on a LAN without servers.
   bool is_speculative = false;
+  /// Relayed and not in use, and the relay or another server of its zone has stopped answering.
+  bool is_relay_in_doubt = false;
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.
   /// The worst of the uplink, the path and the peer's downlink.

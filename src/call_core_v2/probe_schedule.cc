@@ -73,7 +73,9 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
   // Only a relay's reports measure an uplink.
   if (has_unmeasured_media(path.link, request_time, situation) &&
       metrics.find_relayed_path(path.link, situation.now) == &path) {
-    return request_time + kMaxRequestInterval;
+    // One connection's requests measure the link for all.
+    const TimePoint link_request_time = metrics.get_link_request_time(path.link);
+    return link_request_time + (link_request_time > request_time ? 2 : 1) * kMaxRequestInterval;
   }
   // The report says that the last media was answered, so that the next needs no handover.
   if (!path.traffic || (&path != situation.primary && metrics.is_link_congested(path.link)))

@@ -22,4 +22,12 @@ bool RelayFailures::has_failed(ServerId relay, TimePoint now) const {
   return failure != failures_.end() && now < failure->expiry_time;
 }
 
+absl::InlinedVector<ServerId, 2> RelayFailures::list_failed_relays(TimePoint now) const {
+  absl::InlinedVector<ServerId, 2> relays;
+  for (const Failure& failure : failures_) {
+    if (now < failure.expiry_time) relays.push_back(failure.relay);
+  }
+  return relays;
+}
+
 }  // namespace roamlink::v2

@@ -16,6 +16,7 @@ class RelayFailures {
   void record_failure(ServerId relay, TimePoint now);
   void record_answer(ServerId relay);
   [[nodiscard]] bool has_failed(ServerId relay, TimePoint now) const;
+  [[nodiscard]] absl::InlinedVector<ServerId, 2> list_failed_relays(TimePoint now) const;
 
  private:
   struct Failure {
