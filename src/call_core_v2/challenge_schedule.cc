@@ -181,10 +181,8 @@ TimePoint get_backoff_time(const Path& path, const CheckSituation& situation) {
 Priority select_challenge_priority(const Path& path, const CheckSituation& situation) {
   const TimePoint now = situation.now;
   // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
-  if (path.challenge_count < kMaxUnansweredCount &&
-      !situation.metrics.is_link_congested(path.link) && lacks_timely_relay(path, situation)) {
-    return Priority::kRecovery;
-  }
+  if (path.challenge_count < kMaxUnansweredCount && lacks_timely_relay(path, situation))
+    return situation.had_media || path.is_triggered ? Priority::kRecovery : Priority::kPreparation;
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     if (situation.is_crowded && now < situation.search_time && !may_be_open(path, now) &&

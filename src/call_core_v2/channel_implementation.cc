@@ -139,6 +139,8 @@ void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot&
       if (check == checks.end()) return;
       if (!check->requests_challenge) return attach_challenge(path.id, payload, now);
       payload.requests_challenge = true;
+      // The peer can challenge only the addresses that it knows.
+      state_.attach_candidates(payload);
       return paths_.record_challenge_request(path.id, now);
     }
     case DueField::kLivenessCheck:
@@ -225,7 +227,8 @@ std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint no
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
   // The candidates of a silent connection wait for its next keepalive.
   if (!state_.has_due_candidates() || !may_announce_candidates(now)) return std::nullopt;
-  if (has_transfers_ || has_distant_link() || needs_direct_standby(now)) return Priority::kRecovery;
+  if (has_transfers_ || needs_direct_standby(now)) return Priority::kRecovery;
+  if (has_distant_link()) return has_voice(now) ? Priority::kRecovery : Priority::kPreparation;
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 

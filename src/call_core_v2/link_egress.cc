@@ -80,6 +80,8 @@ TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
   switch (priority) {
     case Priority::kRecovery:
       return recovery_budget_.get_available_time(0, now);
+    case Priority::kPreparation:
+      return recovery_budget_.get_available_time(recovery_budget_.get_capacity() * 3 / 4, now);
     case Priority::kUpkeep:
       return std::max({upkeep_budget_.get_available_time(0, now),
                        monitor_.get_move_time() + kUpkeepPause, pause_end_time_});
@@ -96,6 +98,7 @@ void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now
   const auto byte_count = static_cast<double>(size);
   switch (priority) {
     case Priority::kRecovery:
+    case Priority::kPreparation:
       return recovery_budget_.consume(byte_count * (monitor_.is_uplink_congested(now) ? 2 : 1),
                                       now);
     case Priority::kUpkeep:

@@ -17,6 +17,7 @@ enum class Priority : std::uint8_t {
   kEmergency,    ///< Frames of emergency calls.
   kVoice,        ///< Frames and their feedback.
   kRecovery,     ///< Probes, handshakes, call lists, responses, checks of a talking connection.
+  kPreparation,  ///< Checks and announcements for the direct paths that a later talkspurt needs.
   kCopy,         ///< Copies of frames on a standby.
   kFile,         ///< Limited by the file allowance, at their source.
   kUpkeep,       ///< Keepalives, announcements to silent peers, the search in a hold.
@@ -43,7 +44,7 @@ class PacketSource {
 /// The output of one link. A source marks a priority as due, and builds its packet when it is
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
-/// Voice, copies and files are limited at their sources. Recovery has a budget of its own. Upkeep
+/// Voice, copies and files are limited at their sources. Recovery has a budget of its own, whose upper half it shares with preparation. Upkeep
 /// and exploration share a smaller one, and pause after a move and while input waits for the CPU.
 class LinkEgress {
  public:

@@ -32,6 +32,8 @@ struct PathTraffic {
 
   // Of a relayed path.
   std::optional<RelayFlow> flow;
+  /// Until this send time, the relay may still await the proof that the first handover needs.
+  TimePoint proof_end_time = kDistantPast;
   RelayFlow::Packet next_packet;  ///< As `PathSet::prepare_flow` has described it.
 
   // Of a direct path.

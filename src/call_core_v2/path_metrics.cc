@@ -182,13 +182,13 @@ std::optional<SocketAddress> PathMetrics::find_address(const Path& path) const {
 
 const Path* PathMetrics::find_relayed_path(LinkId link, TimePoint now) const {
   const Path* best = nullptr;
-  std::tuple<bool, Duration, bool> best_rank;
+  std::tuple<bool, bool, Duration, bool> best_rank;
   for (const Path& path : table_.get_paths()) {
     if (!path.is_relayed() || path.link != link) continue;
     // An open flow stays in use unless another relay is clearly nearer.
     const Duration cost = get_base_delay(path) + get_penalty(path, now) +
                           (path.traffic ? Duration{} : kSwitchPenalty);
-    const std::tuple rank(path.is_in_doubt(), cost, path.state != PathState::kUsable);
+    const std::tuple rank(path.is_in_doubt(), is_relay_in_doubt(path, now), cost, path.state != PathState::kUsable);
     if (best != nullptr && rank >= best_rank) continue;
     best = &path;
     best_rank = rank;
@@ -235,11 +235,15 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
          get_pool_delay(table_.find_remote_link(path));
 }
 
-bool PathMetrics::is_listener_overdue(const Path& path, const FlowReport& report) const {
+Duration PathMetrics::get_listener_timeout(const Path& path) const {
   // Covers jitter, and a listener that waits for its preferred link before it reports.
   constexpr Duration kMargin = 30ms;
+  return 2 * get_listener_delay(path.get_relay()) + kMargin;
+}
+
+bool PathMetrics::is_listener_overdue(const Path& path, const FlowReport& report) const {
   return !report.listener && path.traffic->voice_time == path.traffic->media_time &&
-         report.unanswered.unanswered_age > 2 * get_listener_delay(path.get_relay()) + kMargin;
+         report.unanswered.unanswered_age > get_listener_timeout(path);
 }
 
 void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {

@@ -34,6 +34,8 @@ class PathMetrics {
   [[nodiscard]] Duration get_base_delay(const Path& path) const;
   /// Returns after how long a flow report, or feedback on a direct path, is overdue.
   [[nodiscard]] Duration get_request_timeout(const Path& path, TimePoint now) const;
+  /// Returns how long the listener may take to answer the relay of `path`.
+  [[nodiscard]] Duration get_listener_timeout(const Path& path) const;
   /// Returns whether `report` shows that the listener has not answered the start of the media, as
   /// when its binding at the relay of `path` is stale after a NAT rebind.
   [[nodiscard]] bool is_listener_overdue(const Path& path, const FlowReport& report) const;

@@ -9,7 +9,7 @@ namespace roamlink::v2 {
 namespace {
 
 // Feedback on a direct path should arrive this long before the limit for unanswered media.
-constexpr Duration kFeedbackLead = 100ms;
+constexpr Duration kFeedbackLead = 15ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
 // A suspect path fails after this long without an answer.
@@ -45,7 +45,7 @@ void record_fate(Path& path, bool has_arrived, TimePoint now) {
 auto rank_control_path(const PathSnapshot& path) {
   const bool may_work = path.kind == PathKind::kRelayed || path.may_send_media;
   return std::tuple(path.state == PathState::kFailed || !may_work,
-                    path.state == PathState::kSuspect, path.cost);
+                    path.state == PathState::kSuspect, path.is_relay_in_doubt, path.cost);
 }
 
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
@@ -132,14 +132,12 @@ void PathSet::mark_failed(Path& path, TimePoint now) {
   path.state = PathState::kFailed;
   path.suspect_time = std::min(path.suspect_time, now);
   if (!path.is_relayed()) return;
-  // The relay is at fault if it is silent on all links, while another one answers on this link.
-  bool has_other_answer = false;
-  for (const Path& other : table_.get_paths()) {
-    if (!other.is_relayed() || other.answer_time < path.suspect_time) continue;
-    if (other.get_relay() == path.get_relay()) return;
-    has_other_answer |= other.link == path.link;
-  }
-  if (has_other_answer) links_.record_relay_failure(path.get_relay(), now);
+  // The relay is at fault if it is silent on all links, while this link receives.
+  const bool has_answered = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
+    return other.far_end == path.far_end && other.answer_time >= path.suspect_time;
+  });
+  if (!has_answered && links_.get_monitor(path.link).get_evidence_time() > path.suspect_time)
+    links_.record_relay_failure(path.get_relay(), now);
 }
 
 void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
@@ -156,14 +154,16 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
                           answer->sent_count, answer->received_count, now);
   if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);
-  if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
+  // Every other relay would need a proof too, and would start to wait for it later.
+  const bool awaits_proof = answer->send_time < path->traffic->proof_end_time;
+  if ((report.is_undeliverable && !awaits_proof) || metrics_.is_listener_overdue(*path, report)) {
     // In a pause, no later report would show that the relay has got its proof.
     if (demand_.has_media()) path->mark_suspect(now);
     path->answer_time = now;
   } else {
     path->mark_usable(now);
     path->challenge_count = 0;
-    relay_answer_time_ = now;
+    if (!report.is_undeliverable) relay_answer_time_ = now;
   }
   owner_.request_advance();
 }
@@ -324,7 +324,11 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   if (path->state != PathState::kUsable) {
     interval = kPrimaryRequestInterval;
   } else if (!path->is_relayed()) {
-    interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt);
+    // If a request or its answer is lost, either the next or the one after the timeout must be
+    // answered within the limit. The next packet is assumed to follow as this one did.
+    const Duration time_left = kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt;
+    interval = std::min(interval, std::max(time_left / 2, time_left - path->latest_rtt));
+    return now - path->traffic->request_time + (now - path->traffic->send_time) > interval;
   } else if (is_primary) {
     interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
@@ -349,6 +353,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const std::optional<Handover> handover = ledger_.make_handover(
       path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(),
       now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
+  if (handover && path->state == PathState::kUnvalidated)
+    path->traffic->proof_end_time = now + metrics_.get_listener_timeout(*path);
   path->traffic->next_packet = {.options = options, .is_complete = !is_deferred};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
 }
