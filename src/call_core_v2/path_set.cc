@@ -149,9 +149,15 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   RelayFlow& flow = *path->traffic->flow;
   const std::optional<RelayFlow::Answer> answer = flow.handle_report(report, now);
   if (!answer) return;
-  links_.get_monitor(path->link)
-      .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
-                          answer->sent_count, answer->received_count, now);
+  if (answer->fan_out_relay) {
+    links_.get_group_sender()
+        .get_router(path->link)
+        .record_report({*answer->fan_out_relay, path->get_relay()}, answer->send_time, now);
+  } else {
+    links_.get_monitor(path->link)
+        .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
+                            answer->sent_count, answer->received_count, now);
+  }
   if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);
   // Every other relay would need a proof too, and would start to wait for it later.
@@ -335,7 +341,8 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   return is_request_due(interval, now - path->traffic->request_time);
 }
 
-std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, TimePoint now) {
+std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, TimePoint now,
+                                                std::optional<ServerId> fan_out_relay) {
   Path* path = table_.find_path(id);
   if (path == nullptr || !path->is_relayed()) return std::nullopt;
   if (!path->traffic) {
@@ -355,7 +362,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
       now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
   if (handover && path->state == PathState::kUnvalidated)
     path->traffic->proof_end_time = now + metrics_.get_listener_timeout(*path);
-  path->traffic->next_packet = {.options = options, .is_complete = !is_deferred};
+  path->traffic->next_packet = {
+      .options = options, .is_complete = !is_deferred, .fan_out_relay = fan_out_relay};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
 }
 
@@ -437,31 +445,16 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   owner_.request_advance();
 }
 
-std::optional<bool> PathSet::record_shared_packet(PathId id, std::uint64_t number, TimePoint now) {
-  if (!prepare_flow(id, {}, now)) return std::nullopt;
-  Path& path = *table_.find_path(id);
-  // The relay keeps a handover only for its flow, to which a shared packet does not belong. It
-  // would hold a shared packet for a proof, so the flow carries the frames until the peer answers.
-  if (ledger_.make_handover(path.get_relay(), now - kUnansweredMediaLimit, now))
-    return std::nullopt;
-  const bool has_handover = ledger_.make_handover(path.get_relay(), kDistantPast, now).has_value();
-  path.traffic->send_time = now;
-  packets_.record_packet(number, id, now);
-  record_media(path, /*is_voice=*/true, now);
-  if (path.state < PathState::kUsable &&
-      links_.get_group_sender().get_relay_state(path.link, path.get_relay(), now) ==
-          PathState::kUsable) {
-    path.mark_usable(now);
-  }
-  return has_handover;
-}
-
 std::optional<TimePoint> PathSet::find_send_time(std::uint64_t realtime_number) const {
   return packets_.find_send_time(realtime_number);
 }
 
 TimePoint PathSet::get_overdue_time(const Path& path, TimePoint now) const {
   if (path.is_in_doubt()) return kNever;
+  if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out()) {
+    return links_.get_group_sender().get_router(path.link).get_overdue_time(
+        *route, path.traffic->flow->get_unanswered_time(), now);
+  }
   TimePoint time = kNever;
   if (path.traffic) {
     const TimePoint request_time = path.traffic->flow ? path.traffic->flow->get_unanswered_time()
@@ -489,6 +482,8 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
     path.mark_suspect(now);
     if (path.is_relayed())
       links_.get_monitor(path.link).record_timeout(path.traffic->flow->get_unanswered_time());
+    if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out())
+      links_.get_group_sender().get_router(path.link).record_timeout(*route, now);
   }
   if (path.state == PathState::kSuspect && path.kind == PathKind::kDirect &&
       path.has_unanswered_media() && has_passed(path.suspect_time + kPeerOverdueAge))
