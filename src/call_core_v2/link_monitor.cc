@@ -104,6 +104,7 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   Uplink& uplink = ensure_uplink(relay, now);
   const bool is_first = uplink.min_rtt == Duration::max();
   uplink.report_time = now;
+  if (report.source) check_source(uplink, *report.source, now);
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
   LinkLimit known = uplink_.get_limit(now);
@@ -127,6 +128,20 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   if (!adopt_longer_route(extra_delay, uplink.steps.get_step_time(), now)) return;
   uplink_ = LinkEstimator();
   uplinks_.clear();
+}
+
+void LinkMonitor::check_source(Uplink& uplink, AddressDigest source, TimePoint now) {
+  const std::optional<AddressDigest> previous = std::exchange(uplink.source, source);
+  const LinkCandidates& own = link_.candidates;
+  if (previous == source || own.reflexive_addresses.empty() || link_.config.mapped_address) return;
+  // A symmetric NAT has another port for each relay.
+  const bool is_known = std::ranges::any_of(own.reflexive_addresses, [&](const SocketAddress& address) {
+    const AddressDigest digest = compute_address_digest(address);
+    return digest == source || (digest.ip == source.ip && own.has_symmetric_nat && (!previous || previous->ip != source.ip));
+  });
+  if (is_known) return;
+  mapping_check_time_ = now;
+  proof_need_ = ProofNeed::kAllRelays;
 }
 
 bool LinkMonitor::adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now) {

@@ -113,6 +113,7 @@ class LinkMonitor {
     StepDetector steps;  ///< Per relay, since a baseline that starts after a step does not show it.
     Duration min_rtt = Duration::max();
     TimePoint report_time;
+    std::optional<AddressDigest> source;
   };
 
   [[nodiscard]] Uplink& ensure_uplink(ServerId relay, TimePoint now);
@@ -121,6 +122,8 @@ class LinkMonitor {
   [[nodiscard]] Duration compute_cost(const LinkSnapshot& snapshot, TimePoint now) const;
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
+  /// Has all bindings proven if `source`, which the relay of `uplink` sees, is a new NAT mapping.
+  void check_source(Uplink& uplink, AddressDigest source, TimePoint now);
   void handle_proof(const LinkReachability& reachability);
   void schedule_poll(TimePoint time);
   /// Returns the part of `rtt` that only a queue on the uplink explains. A baseline that starts

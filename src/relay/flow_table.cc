@@ -73,6 +73,15 @@ bool RelayFlow::needs_report(const std::optional<DownlinkStatus>& status, TimePo
           (status && status->level < reported_level_));
 }
 
+std::optional<AddressDigest> RelayFlow::poll_source_digest(const SocketAddress& source) {
+  constexpr std::uint8_t kReportCount = 2;
+  const AddressDigest digest = compute_address_digest(source);
+  if (std::exchange(source_, digest) != digest) source_report_count_ = 0;
+  if (source_report_count_ == kReportCount) return std::nullopt;
+  ++source_report_count_;
+  return digest;
+}
+
 void RelayFlow::record_report(const FlowReport& report, TimePoint now) {
   report_time_ = now;
   reported_transit_ = get_least_transit();

@@ -39,6 +39,8 @@ class RelayFlow {
   FlowReport record_packet(WideHopTime send_time, TimePoint now);
   /// Returns whether the speaker must hear of a queue, on its uplink or at the listener, at once.
   [[nodiscard]] bool needs_report(const std::optional<DownlinkStatus>& status, TimePoint now) const;
+  /// Returns the digest of `source` for the first two reports to that address, so that one may be lost.
+  [[nodiscard]] std::optional<AddressDigest> poll_source_digest(const SocketAddress& source);
   void record_report(const FlowReport& report, TimePoint now);
 
   [[nodiscard]] TimePoint get_packet_time() const { return packet_time_; }
@@ -61,6 +63,8 @@ class RelayFlow {
 
   FlowOptions options_;
   std::uint8_t packet_count_ = 0;
+  std::uint8_t source_report_count_ = 0;  ///< The reports that have had `source_`.
+  AddressDigest source_;
   std::optional<ConnectionId> connection_;
   WideHopTime newest_time_;
   WideHopTime header_time_;                         ///< Of the newest long packet.

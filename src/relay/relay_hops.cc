@@ -105,6 +105,8 @@ void RelayServer::forward_flow_packet(RelayFlow& flow, const HopFields& fields, 
   if (!fields.requests_report && !flow.needs_report(downlink.get_status(now), now)) return;
   downlink.describe_links(packet, context, report);
   if (reports_flow_id) report.flow = flow.id;
+  // The packet of a fan-out comes from another relay.
+  if (!report_binding) report.source = flow.poll_source_digest(input.flow.remote);
   flow.record_report(report, now);
   ++stats_.flow_report_count;
   ByteView reply = seal_flow_report(report, time, flow.forwarding_key, buffer_);

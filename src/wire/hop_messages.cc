@@ -37,6 +37,7 @@ enum FlowReportFlag : unsigned {
   kListenerHasCopyStandby = 8,
   kHasListenerStatus = 16,
   kIsUndeliverable = 32,
+  kHasSource = 64,
 };
 enum LinkReportFlag : unsigned {
   kIsOverdue = 1,
@@ -276,6 +277,15 @@ std::optional<HopRequest> decode_hop_request(ByteView datagram) {
   return request;
 }
 
+AddressDigest compute_address_digest(const SocketAddress& address) {
+  // An odd factor makes any change of one byte change the digest.
+  constexpr unsigned kFactor = 31;
+  AddressDigest digest{.port = static_cast<std::uint8_t>((address.get_port() >> 8) * kFactor + address.get_port())};
+  for (const std::uint8_t byte : address.get_ip())
+    digest.ip = static_cast<std::uint8_t>(digest.ip * kFactor + byte);
+  return digest;
+}
+
 void encode_flow_report(const FlowReport& report, ByteWriter& writer) {
   const DownlinkStatus status = report.listener.value_or(DownlinkStatus{});
   const bool has_mask = report.unanswered.suspended_links != 0;
@@ -284,7 +294,7 @@ void encode_flow_report(const FlowReport& report, ByteWriter& writer) {
                    select_bit(status.is_congested, kListenerIsCongested) |
                    select_bit(status.has_copy_standby, kListenerHasCopyStandby) |
                    select_bit(report.listener.has_value(), kHasListenerStatus) |
-                   select_bit(report.is_undeliverable, kIsUndeliverable),
+                   select_bit(report.is_undeliverable, kIsUndeliverable) | select_bit(report.source.has_value(), kHasSource),
                1);
   writer.write(report.hop);
   writer.write(report.echo);
@@ -297,6 +307,9 @@ void encode_flow_report(const FlowReport& report, ByteWriter& writer) {
   write_unanswered_age(report.unanswered.unanswered_age, writer);
   if (report.flow) writer.write(*report.flow);
   if (has_mask) writer.write(report.unanswered.suspended_links);
+  if (!report.source) return;
+  writer.write(report.source->ip);
+  writer.write(report.source->port);
 }
 
 std::optional<FlowReport> decode_flow_report(ByteView datagram) {
@@ -316,6 +329,7 @@ std::optional<FlowReport> decode_flow_report(ByteView datagram) {
   if ((flags & kHasListenerStatus) == 0) report.listener.reset();
   if ((flags & kHasFlowId) != 0) report.flow = reader.read<FlowId>();
   if ((flags & kHasMask) != 0) report.unanswered.suspended_links = reader.read<LinkMask>();
+  if ((flags & kHasSource) != 0) report.source = {reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
   if (!reader.is_complete()) return std::nullopt;
   return report;
 }

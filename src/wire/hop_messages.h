@@ -98,6 +98,16 @@ struct ShortFlowPacket {
   ByteView body;                ///< The frame packet from its number on.
 };
 
+/// Tells a speaker whether a relay sees it at a known address, in fewer bytes than the address has.
+struct AddressDigest {
+  std::uint8_t ip = 0;
+  std::uint8_t port = 0;
+
+  friend bool operator==(const AddressDigest&, const AddressDigest&) = default;
+};
+
+[[nodiscard]] AddressDigest compute_address_digest(const SocketAddress& address);
+
 struct FlowReport {
   HopId hop{};
   HopTime echo{};     ///< The speaker's time in the packet that is answered.
@@ -110,6 +120,8 @@ struct FlowReport {
   bool is_undeliverable = false;
   Handover unanswered;
   std::optional<FlowId> flow;
+  /// Of the packet's source address, in the first reports to that address.
+  std::optional<AddressDigest> source;
 
   friend bool operator==(const FlowReport&, const FlowReport&) = default;
 };
