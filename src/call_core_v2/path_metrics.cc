@@ -91,7 +91,7 @@ bool PathMetrics::is_contended(TimePoint now) const {
 }
 
 bool PathMetrics::is_crowded(TimePoint now) const {
-  return get_peer_status(now).is_congested ||
+  return get_peer_status(now).is_congested || links_.is_crew_moving() ||
          std::ranges::any_of(links_.get_snapshots(), [now](const LinkSnapshot& link) {
            return link.role <= LinkRole::kStandby && link.state == LinkState::kUp &&
                   (link.uplink.is_congested || link.downlink.is_congested ||
@@ -102,6 +102,8 @@ bool PathMetrics::is_crowded(TimePoint now) const {
 
 bool PathMetrics::is_known_uncrowded(LinkId link, TimePoint now) const {
   const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  // The peer's level is below 1 while its link settles.
+  if (links_.is_in_crew() && get_peer_status(now).level < 1) return false;
   return snapshot != nullptr && !is_crowded(now) &&
          snapshot->uplink.voice_duration + snapshot->downlink.voice_duration >= kMinVoiceDuration;
 }
@@ -295,6 +297,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
 
   if (path.kind != PathKind::kLocal) {
     apply_limit(link.uplink, snapshot);
+    snapshot.shares_gateway_uplink = link.is_forwarding;
     snapshot.is_congested |= peer.is_congested;
     snapshot.is_contended = is_contended(now);
   }

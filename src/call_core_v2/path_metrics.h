@@ -45,6 +45,7 @@ class PathMetrics {
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
   [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
   [[nodiscard]] TimePoint get_link_request_time(LinkId link) const { return links_.find_link(link)->request_time; }
+  [[nodiscard]] bool is_crew_moving() const { return links_.is_crew_moving(); }
   [[nodiscard]] bool is_link_up(LinkId link) const;
   [[nodiscard]] bool has_relay_failed(const Path& path, TimePoint now) const {
     return links_.has_relay_failed(path.get_relay(), now);

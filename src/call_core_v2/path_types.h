@@ -60,6 +60,7 @@ struct PathSnapshot {
   bool is_speculative = false;
   /// Relayed and not in use, and the relay or another server of its zone has stopped answering.
   bool is_relay_in_doubt = false;
+  bool shares_gateway_uplink = false;  ///< See `LinkSnapshot::is_forwarding`.
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.
   /// The worst of the uplink, the path and the peer's downlink.

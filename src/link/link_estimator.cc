@@ -144,9 +144,19 @@ void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
 
 void LinkEstimator::restart_level(TimePoint now) {
   level_ = std::min(level_, 0.F);
+  start_settling(now);
+}
+
+void LinkEstimator::start_settling(TimePoint now) {
   contention_time_ = now;
   settled_time_ = now + kSettlingDuration;
   files_.restart_rate(now);
+}
+
+void LinkEstimator::restart_route() {
+  LinkEstimator restarted(rules_);
+  restarted.queue_.copy_jitter(queue_);
+  *this = restarted;
 }
 
 LinkLimit LinkEstimator::get_limit(TimePoint now) const {
