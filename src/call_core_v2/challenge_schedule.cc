@@ -41,8 +41,13 @@ bool has_better_pair(const Path& path, const CheckSituation& situation) {
                                 situation.demand.activity == Activity::kTransferring;
   // In silence, one pair on a LAN or mesh is enough, and its renewals replace the keepalives.
   const bool is_per_link = is_per_link_pair || situation.had_media;
+  // A copy should share neither end with a direct primary.
+  const Path* primary = situation.had_media ? situation.primary : nullptr;
+  const auto is_disjoint = [primary](const Path& each) {
+    return primary != nullptr && primary->kind == PathKind::kDirect && each.link != primary->link && each.remote_link != primary->remote_link;
+  };
   return std::ranges::any_of(situation.table.get_paths(), [&](const Path& other) {
-    if (other.is_relayed() || other.is_in_doubt() || (is_per_link && other.link != path.link) ||
+    if (other.is_relayed() || other.is_in_doubt() || (is_disjoint(path) && !is_disjoint(other)) || (is_per_link && other.link != path.link) ||
         (is_per_link_pair && other.remote_link != path.remote_link) ||
         !is_better_pair(other, path, now)) {
       return false;

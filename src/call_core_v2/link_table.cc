@@ -11,6 +11,8 @@ namespace {
 
 // A frame may be submitted between two advances, so a snapshot with a measured queue is renewed.
 constexpr Duration kMaxSnapshotAge = 200ms;
+// A hold leaves 2 s to find a link that returns after the longest outage.
+constexpr Duration kMinSearchInterval = 700ms;
 
 }  // namespace
 
@@ -214,6 +216,20 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
 
 void LinkTable::verify_mappings(TimePoint now) {
   for (MonitoredLink* link : links_) link->monitor.verify_mapping(now);
+}
+
+bool LinkTable::has_outage_since(TimePoint time) const {
+  return std::ranges::all_of(links_, [time](const MonitoredLink* link) {
+    return link->is_silent() || link->return_time > time;
+  });
+}
+
+void LinkTable::search_homes(TimePoint now) {
+  if (now - search_time_ < kMinSearchInterval) return;
+  search_time_ = now;
+  for (const MonitoredLink* link : links_) {
+    if (link->is_silent()) context_.directory.refresh_bindings(link->get_id(), now);
+  }
 }
 
 void LinkTable::advance(bool has_calls, TimePoint now) {

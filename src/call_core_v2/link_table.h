@@ -78,6 +78,10 @@ class LinkTable {
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
   /// Has each link's bindings checked, because a peer that should be heard is not. Rate-limited.
   void verify_mappings(TimePoint now);
+  /// Returns whether each link is down, or has returned after `time`.
+  [[nodiscard]] bool has_outage_since(TimePoint time) const;
+  /// Asks every home on the links that are down, because a hold is about to expire. Rate-limited.
+  void search_homes(TimePoint now);
   /// Lets a metered standby take copies, because relayed frames are late without them.
   void record_late_frames(TimePoint now) { late_time_ = now; }
   /// Withdraws `source` from the egress of every link.
@@ -161,6 +165,7 @@ class LinkTable {
   std::size_t connection_count_ = 0;
   bool has_calls_ = false;
   TimePoint advance_time_;
+  TimePoint search_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock, as last applied.
   TimePoint snapshot_expiry_time_ = kNever;

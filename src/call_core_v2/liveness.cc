@@ -51,6 +51,7 @@ bool is_relayed(const PathSnapshot& path) { return path.kind == PathKind::kRelay
 Liveness::Liveness(const CoreContext& context, DeviceId peer, PathSet& paths,
                    PacketBuilder& builder, TimePoint now)
     : input_clock_(context.input_clock),
+      links_(get_link_table(context.links)),
       paths_(paths),
       builder_(builder),
       evidence_time_(now),
@@ -182,8 +183,11 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   // Time is short in the first retry of a keepalive and at the end of a hold; see
   // `kKeepaliveInterval`. Those attempts go through all relays of the peer at once.
   // While a crew moves, a failed link explains the lost keepalives of half of its connections.
-  const bool is_wide = (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving) ||
-                       (!demand.needs_path && now - get_evidence_time() >= kFinalSearchAge);
+  // After an outage of this device's own links, one search per link serves all its connections.
+  const bool is_final = !demand.needs_path && now - get_evidence_time() >= kFinalSearchAge;
+  const bool has_own_outage = links_.has_outage_since(get_evidence_time());
+  if (is_final && has_own_outage) links_.search_homes(now);
+  const bool is_wide = !has_own_outage && (is_final || (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving));
   const std::size_t relay_count = is_wide ? kHomeServerCount : 1;
   const auto mark_path = [&](std::optional<PathId> each) {
     if (each) builder_.mark_field(DueField::kLivenessCheck, *each, priority, now);

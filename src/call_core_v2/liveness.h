@@ -63,6 +63,7 @@ class Liveness {
   void send_attempt(const Demand& demand, TimePoint now);
 
   const InputClock& input_clock_;
+  LinkTable& links_;
   PathSet& paths_;
   PacketBuilder& builder_;
   TimePoint answer_time_ = kDistantPast;

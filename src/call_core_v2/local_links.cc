@@ -9,6 +9,8 @@ namespace {
 
 // A round trip to a relay with this much queue shows that answers of peers are being dropped.
 constexpr Duration kOverloadQueueDelay = 120ms;
+// After a link returns, its connections try the relays of their peers in turn.
+constexpr Duration kReturnSearchDuration = 10s;
 
 v2::RelayStream::Content classify_content(const PacketHeader& header) {
   using enum v2::RelayStream::Content;
@@ -78,7 +80,7 @@ bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
     return monitored.return_time > time && !link->is_silent() &&
            (implementation_->get_monitor(id).is_uplink_congested(now) ||
             reachability.queueing_delay > kOverloadQueueDelay ||
-            (!reachability.is_responsive && monitored.relay_receive_time >= monitored.return_time));
+            (monitored.relay_receive_time >= monitored.return_time && (!reachability.is_responsive || now - monitored.return_time < kReturnSearchDuration)));
   });
 }
 

@@ -372,7 +372,7 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
 bool PathSet::is_peer_overdue(TimePoint now) const {
   return std::ranges::any_of(challenges_.get_challenges(), [&](const SentChallenge& challenge) {
     const Path* path = table_.find_path(challenge.path);
-    return challenge.send_time > answer_time_ && path != nullptr && path->is_relayed() &&
+    return challenge.send_time > answer_time_ && path != nullptr && (path->is_relayed() || (path->kind == PathKind::kDirect && may_be_open(*path, now))) &&
            now - challenge.send_time > metrics_.get_challenge_timeout(*path);
   });
 }

@@ -142,7 +142,7 @@ class PathSet final : public FlowObserver {
                              bool is_round_trip, TimePoint now);
   void trigger_challenges(LinkId remote_link, TimePoint now);
   void record_media(Path& path, bool is_voice, TimePoint now);
-  /// Returns whether a challenge through a relay is overdue. Most direct pairs never answer.
+  /// Returns whether a challenge is overdue on a path that should answer, which most direct pairs never do.
   [[nodiscard]] bool is_peer_overdue(TimePoint now) const;
   void mark_failed(Path& path, TimePoint now);
   /// Applies the timeouts of `path` up to `input_time`, and returns the next.

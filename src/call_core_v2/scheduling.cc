@@ -77,6 +77,13 @@ Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
 }
 
+/// Returns whether copies on `path` protect the direct `primary` as well as a relay would.
+bool is_direct_standby(const PathSnapshot& path, const PathSnapshot& primary) {
+  return primary.kind == PathKind::kDirect && path.kind == PathKind::kDirect &&
+         path.state == PathState::kUsable && !path.is_congested &&
+         (path.remote_link != primary.remote_link || !primary.has_remote_standby);
+}
+
 /// The inputs of one `select_paths`.
 class PathSelection {
  public:
@@ -150,7 +157,7 @@ class PathSelection {
     const auto get_order = [&](const PathSnapshot& path) {
       return std::tuple(path.state == PathState::kFailed,
                         primary.kind == PathKind::kRelayed && path.far_end != primary.far_end,
-                        is_suspect(path), path.kind != PathKind::kRelayed,
+                        is_suspect(path), !is_direct_standby(path, primary), path.kind != PathKind::kRelayed,
                         path.remote_link && path.remote_link == primary.remote_link);
     };
     for (const PathSnapshot& path : paths_) {
