@@ -91,17 +91,16 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs&
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
   if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt)
     return *entry->second.min_rtt;
-  const LinkMonitor& monitor = links_.get_monitor(link_);
   const auto is_hop = [](FanOutRoute each) { return each.first_relay != each.listener_relay; };
   // Another route shows how long a request occupies the link, and what a hop adds.
   std::optional<Duration> max_excess;
   for (const auto& [other, state] : routes_) {
     if (state.min_rtt && is_hop(other) == is_hop(route)) {
       max_excess = std::max<std::optional<Duration>>(
-          max_excess, *state.min_rtt - monitor.get_base_rtt(other.first_relay));
+          max_excess, *state.min_rtt - links_.get_base_rtt(link_, other.first_relay));
     }
   }
-  return monitor.get_base_rtt(route.first_relay) +
+  return links_.get_base_rtt(link_, route.first_relay) +
          max_excess.value_or((is_hop(route) ? 2 : 1) * kUnmeasuredHopDelay);
 }
 

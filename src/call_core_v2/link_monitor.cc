@@ -18,6 +18,8 @@ constexpr Duration kMinPlateauDuration = 500ms;
 // A longer constant delay is probably a full queue, and so is any soon after a move.
 constexpr Duration kMaxRouteStep = 100ms;
 constexpr Duration kCrowdDuration = 10s;
+// On a link without voice, a delay that every proof has met for this long is a longer route.
+constexpr Duration kMinProofStepDuration = 20s;
 // For the timers of the sender's application and of the relay.
 constexpr Duration kTimerMargin = 4ms;
 // A sleeping radio needs this long to send its first packet.
@@ -220,10 +222,25 @@ void LinkMonitor::handle_proof(const LinkReachability& reachability) {
   proof_time_ = reachability.sample_send_time;
   if (!health_.has_timeout()) poll_time_ = kNever;
   route_rtt_ = std::clamp(reachability.queueing_delay, Duration{}, route_rtt_);
+  adopt_route_of_proofs(reachability.queueing_delay);
   for (RelayStream& stream : streams_) {
     if (stream.get_arrival_time() > proof_time_)
       stream.limit_delay(reachability.queueing_delay - route_rtt_, stream.get_arrival_time());
   }
+}
+
+void LinkMonitor::adopt_route_of_proofs(Duration extra_rtt) {
+  // Voice measures a route much sooner, and may itself sustain a queue.
+  if (extra_rtt <= route_rtt_ + kRouteChangeRtt || extra_rtt > kMaxRouteStep ||
+      uplink_.get_limit(proof_time_).is_fresh || downlink_.get_limit(proof_time_).is_congested) {
+    proof_step_.reset();
+    return;
+  }
+  if (!proof_step_) proof_step_ = {proof_time_, extra_rtt};
+  proof_step_->min_rtt = std::min(proof_step_->min_rtt, extra_rtt);
+  if (proof_time_ - proof_step_->start_time < kMinProofStepDuration) return;
+  route_rtt_ = std::exchange(proof_step_, std::nullopt)->min_rtt;
+  restart_baselines();
 }
 
 void LinkMonitor::restart_baselines() {

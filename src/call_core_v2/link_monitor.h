@@ -119,6 +119,12 @@ class LinkMonitor {
     std::optional<AddressDigest> source;
   };
 
+  /// Consecutive proofs that have all been slow.
+  struct ProofStep {
+    TimePoint start_time;
+    Duration min_rtt{};  ///< Above the least RTT.
+  };
+
   [[nodiscard]] Uplink& ensure_uplink(ServerId relay, TimePoint now);
   [[nodiscard]] RelayStream& ensure_stream(ServerId relay, TimePoint now);
   [[nodiscard]] Duration get_base_delay() const;
@@ -127,6 +133,8 @@ class LinkMonitor {
   void record_missing_packet(TimePoint send_time);
   /// Has all bindings proven if `source`, which the relay of `uplink` sees, is a new NAT mapping.
   void check_source(Uplink& uplink, AddressDigest source, TimePoint now);
+  /// `extra_rtt` is the part of the last proof's RTT above the least.
+  void adopt_route_of_proofs(Duration extra_rtt);
   void handle_proof(const LinkReachability& reachability);
   void schedule_poll(TimePoint time);
   /// Returns the part of `rtt` that only a queue on the uplink explains. A baseline that starts
@@ -147,6 +155,7 @@ class LinkMonitor {
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
   /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
   Duration route_rtt_{};
+  std::optional<ProofStep> proof_step_;
   Duration proof_queue_delay_{};   ///< Of both directions of the last proof.
   Duration min_downlink_queue_{};  ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;
