@@ -16,7 +16,8 @@ enum class Priority : std::uint8_t {
   kProof,        ///< Proofs and link reports.
   kEmergency,    ///< Frames of emergency calls.
   kVoice,        ///< Frames and their feedback.
-  kRecovery,     ///< Probes, handshakes, call lists, responses, checks of a talking connection.
+  kResponse,     ///< Answers to challenges, which the peer would otherwise repeat.
+  kRecovery,     ///< Probes, call lists, checks of a talking connection.
   kPreparation,  ///< Checks and announcements for the direct paths that a later talkspurt needs.
   kCopy,         ///< Copies of frames on a standby.
   kFile,         ///< Limited by the file allowance, at their source.
@@ -44,8 +45,9 @@ class PacketSource {
 /// The output of one link. A source marks a priority as due, and builds its packet when it is
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
-/// Voice, copies and files are limited at their sources. Recovery has a budget of its own, whose upper half it shares with preparation. Upkeep
-/// and exploration share a smaller one, and pause after a move and while input waits for the CPU.
+/// Voice, copies and files are limited at their sources. Responses and recovery have a budget
+/// each, and preparation takes the top quarter of the latter. Upkeep and exploration share a smaller one, and pause after a move and while input waits
+/// for the CPU. All but that of responses shrink with the link's backlog.
 class LinkEgress {
  public:
   /// `sink` and `monitor` must outlive the egress.
@@ -72,6 +74,8 @@ class LinkEgress {
 
   /// Returns the earliest time, not before `now`, at which `priority` may send a packet.
   [[nodiscard]] TimePoint get_ready_time(Priority priority, TimePoint now) const;
+  /// Returns how many bytes of a budget one byte of a request takes.
+  [[nodiscard]] double get_cost_factor(TimePoint now) const;
   void charge_bytes(Priority priority, std::size_t size, TimePoint now);
   void flush_queue(Priority priority, TimePoint now);
 
@@ -80,6 +84,7 @@ class LinkEgress {
   LinkMonitor& monitor_;
   std::array<Queue, kPriorityCount> queues_;
   absl::flat_hash_map<std::pair<PacketSource*, Priority>, Queue::iterator> entries_;
+  TokenBucket response_budget_;
   TokenBucket recovery_budget_;
   TokenBucket upkeep_budget_;
   std::size_t connection_count_ = 0;

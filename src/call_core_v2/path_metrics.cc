@@ -299,6 +299,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
     apply_limit(link.uplink, snapshot);
     snapshot.shares_gateway_uplink = link.is_forwarding;
     snapshot.is_congested |= peer.is_congested;
+    snapshot.has_backlog = link.backlog > kMaxHarmlessBacklog;
     snapshot.is_contended = is_contended(now);
   }
   if (path.is_relayed()) {

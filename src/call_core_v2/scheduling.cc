@@ -303,8 +303,8 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
-    if (path != nullptr && std::ranges::count(plan.copies, path->id) == 0)
-      plan.copies.push_back(path->id);
+    if (path == nullptr || (path->has_backlog && !needs.is_emergency)) return;
+    if (std::ranges::count(plan.copies, path->id) == 0) plan.copies.push_back(path->id);
   };
   const bool is_recovering = plan.suspect_time != kNever;
   const bool is_confirmed = primary.state == PathState::kUsable && !is_recovering;

@@ -126,13 +126,30 @@ TEST_F(LinkEgressTest, ExhaustedBudgetsDoNotDelayVoice) {
   EXPECT_EQ(voice.due_count, 0);
 }
 
-TEST_F(LinkEgressTest, CongestionHalvesRecoveryAndStopsExploration) {
+TEST_F(LinkEgressTest, BacklogRationsRecoveryUntilItHasDecayed) {
   build_queue();
   add_source(Priority::kRecovery, 100000);
-  const CountingSource& exploration = add_source(Priority::kExploration);
-  run_for(1s);
 
-  EXPECT_NEAR(measure_bytes_per_s(10s), 1000, 20);
+  EXPECT_LE(run_for(1s).size(), 3);
+  run_for(30s);
+  EXPECT_NEAR(measure_bytes_per_s(10s), 2000, 20);
+}
+
+TEST_F(LinkEgressTest, BacklogDoesNotDelayResponses) {
+  build_queue();
+  add_source(Priority::kRecovery, 100000);
+  run_for(100ms);
+  const CountingSource& responses = add_source(Priority::kResponse, 20);
+  run_for(0s);
+
+  EXPECT_EQ(responses.due_count, 0);
+}
+
+TEST_F(LinkEgressTest, CongestionStopsExploration) {
+  build_queue();
+  const CountingSource& exploration = add_source(Priority::kExploration);
+  run_for(11s);
+
   EXPECT_EQ(exploration.due_count, 1);
   run_for(11s);
   EXPECT_EQ(exploration.due_count, 0);
