@@ -44,10 +44,12 @@ bool has_better_pair(const Path& path, const CheckSituation& situation) {
   // A copy should share neither end with a direct primary.
   const Path* primary = situation.had_media ? situation.primary : nullptr;
   const auto is_disjoint = [primary](const Path& each) {
-    return primary != nullptr && primary->kind == PathKind::kDirect && each.link != primary->link && each.remote_link != primary->remote_link;
+    return primary != nullptr && primary->kind == PathKind::kDirect && each.link != primary->link &&
+           each.remote_link != primary->remote_link;
   };
   return std::ranges::any_of(situation.table.get_paths(), [&](const Path& other) {
-    if (other.is_relayed() || other.is_in_doubt() || (is_disjoint(path) && !is_disjoint(other)) || (is_per_link && other.link != path.link) ||
+    if (other.is_relayed() || other.is_in_doubt() || (is_disjoint(path) && !is_disjoint(other)) ||
+        (is_per_link && other.link != path.link) ||
         (is_per_link_pair && other.remote_link != path.remote_link) ||
         !is_better_pair(other, path, now)) {
       return false;
@@ -105,7 +107,8 @@ TimePoint get_resumption_time(const Path& path, const CheckSituation& situation)
   const bool is_preferable =
       metrics.get_base_delay(path) + kDecisiveDelayGain <= metrics.get_base_delay(*primary) ||
       (path.kind < primary->kind &&
-       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now) || lacks_timely_relay(path, situation)));
+       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now) ||
+        lacks_timely_relay(path, situation)));
   return is_preferable ? path.check_time + kAdoptionInterval : kNever;
 }
 

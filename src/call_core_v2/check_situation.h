@@ -28,8 +28,10 @@ struct PathDemand {
   [[nodiscard]] bool is_timely(Duration base_delay) const;
 };
 
-/// Returns whether the links of the direct `path` have fewer than two relays that meet the deadline.
-[[nodiscard]] bool lacks_timely_backup(const Path& path, const PathTable& table, const PathDemand& demand);
+/// Returns whether the links of the direct `path` have fewer than two relays that meet the
+/// deadline.
+[[nodiscard]] bool lacks_timely_backup(const Path& path, const PathTable& table,
+                                       const PathDemand& demand);
 
 /// The inputs of the checks of one connection that hold for all its paths, at the time `now`.
 struct CheckSituation {

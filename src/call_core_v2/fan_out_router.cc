@@ -109,8 +109,7 @@ bool FanOutRouter::is_link_thin(TimePoint now) const {
   std::optional<Duration> min_excess;
   for (const auto& [route, state] : routes_) {
     if (!state.min_rtt || now - state.echo_time > kRouteMemory) continue;
-    const Duration excess =
-        *state.min_rtt - links_.get_base_rtt(link_, route.first_relay);
+    const Duration excess = *state.min_rtt - links_.get_base_rtt(link_, route.first_relay);
     min_excess = std::min(excess, min_excess.value_or(excess));
   }
   return min_excess >= kMinThinLinkDelay;

@@ -46,8 +46,9 @@ class PacketSource {
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
 /// Voice, copies and files are limited at their sources. Responses and recovery have a budget
-/// each, and preparation takes the top quarter of the latter. Upkeep and exploration share a smaller one, and pause after a move and while input waits
-/// for the CPU. All but that of responses shrink with the link's backlog.
+/// each, and preparation takes the top quarter of the latter. Upkeep and exploration share a
+/// smaller one, and pause after a move and while input waits for the CPU. All but that of responses
+/// shrink with the link's backlog.
 class LinkEgress {
  public:
   /// `sink` and `monitor` must outlive the egress.

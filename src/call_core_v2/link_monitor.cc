@@ -155,10 +155,12 @@ void LinkMonitor::check_source(Uplink& uplink, AddressDigest source, TimePoint n
   const LinkCandidates& own = link_.candidates;
   if (previous == source || own.reflexive_addresses.empty() || link_.config.mapped_address) return;
   // A symmetric NAT has another port for each relay.
-  const bool is_known = std::ranges::any_of(own.reflexive_addresses, [&](const SocketAddress& address) {
-    const AddressDigest digest = compute_address_digest(address);
-    return digest == source || (digest.ip == source.ip && own.has_symmetric_nat && (!previous || previous->ip != source.ip));
-  });
+  const bool is_known =
+      std::ranges::any_of(own.reflexive_addresses, [&](const SocketAddress& address) {
+        const AddressDigest digest = compute_address_digest(address);
+        return digest == source || (digest.ip == source.ip && own.has_symmetric_nat &&
+                                    (!previous || previous->ip != source.ip));
+      });
   if (is_known) return;
   mapping_check_time_ = now;
   proof_need_ = ProofNeed::kAllRelays;

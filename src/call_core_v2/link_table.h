@@ -29,7 +29,8 @@ struct MonitoredLink : LocalLink {
   LinkEgress egress;
   FilePathCounter file_paths;
   TimePoint request_time = kDistantPast;  ///< Of the last request for a flow report.
-  TimePoint return_time = kDistantPast;  ///< It was heard after being down, if only from a neighbor.
+  TimePoint return_time =
+      kDistantPast;  ///< It was heard after being down, if only from a neighbor.
   TimePoint relay_receive_time = kDistantPast;  ///< Of any datagram from the address of a relay.
 };
 

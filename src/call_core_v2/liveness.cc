@@ -26,12 +26,14 @@ constexpr Duration kHoldReportDelay = 700ms;
 // Without a session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
 
-/// Returns the path number `index`, modulo their count, of those that satisfy `predicate`. Paths whose link or relay is in doubt count only if all are.
+/// Returns the path number `index`, modulo their count, of those that satisfy `predicate`. Paths
+/// whose link or relay is in doubt count only if all are.
 template <typename Predicate>
 std::optional<PathId> select_in_turn(std::span<const PathSnapshot> paths, std::size_t index,
                                      const Predicate& predicate) {
   const auto is_promising = [&](const PathSnapshot& path) {
-    return predicate(path) && path.kind == PathKind::kRelayed && path.state < PathState::kSuspect && !path.is_relay_in_doubt;
+    return predicate(path) && path.kind == PathKind::kRelayed && path.state < PathState::kSuspect &&
+           !path.is_relay_in_doubt;
   };
   const bool has_promising_path = std::ranges::any_of(paths, is_promising);
   absl::InlinedVector<PathId, 16> ids;
@@ -187,7 +189,9 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   const bool is_final = !demand.needs_path && now - get_evidence_time() >= kFinalSearchAge;
   const bool has_own_outage = links_.has_outage_since(get_evidence_time());
   if (is_final && has_own_outage) links_.search_homes(now);
-  const bool is_wide = !has_own_outage && (is_final || (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving));
+  const bool is_wide =
+      !has_own_outage &&
+      (is_final || (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving));
   const std::size_t relay_count = is_wide ? kHomeServerCount : 1;
   const auto mark_path = [&](std::optional<PathId> each) {
     if (each) builder_.mark_field(DueField::kLivenessCheck, *each, priority, now);

@@ -80,14 +80,16 @@ bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
     return monitored.return_time > time && !link->is_silent() &&
            (implementation_->get_monitor(id).is_uplink_congested(now) ||
             reachability.queueing_delay > kOverloadQueueDelay ||
-            (monitored.relay_receive_time >= monitored.return_time && (!reachability.is_responsive || now - monitored.return_time < kReturnSearchDuration)));
+            (monitored.relay_receive_time >= monitored.return_time &&
+             (!reachability.is_responsive || now - monitored.return_time < kReturnSearchDuration)));
   });
 }
 
 MutableByteView LocalLinks::handle_relay_datagram(const Route& route, ServerId relay,
                                                   MutableByteView datagram, TimePoint now) {
   implementation_->pending_trailer.reset();
-  if (v2::MonitoredLink* link = implementation_->find_link(route.link)) link->relay_receive_time = now;
+  if (v2::MonitoredLink* link = implementation_->find_link(route.link))
+    link->relay_receive_time = now;
   if (is_hop_message(datagram)) {
     implementation_->handle_flow_report(route.link, relay, datagram, now);
     return {};

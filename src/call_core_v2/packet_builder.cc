@@ -13,13 +13,15 @@ namespace {
 constexpr std::uint8_t get_bit(DueField field) { return 1U << to_underlying(field); }
 
 TrafficClass classify_control(const RealtimePayload& payload) {
-  const bool is_check = payload.challenge || payload.requests_challenge || !payload.responses.empty() || payload.acknowledgement;
+  const bool is_check = payload.challenge || payload.requests_challenge ||
+                        !payload.responses.empty() || payload.acknowledgement;
   return is_check && !payload.feedback ? TrafficClass::kCheck : TrafficClass::kFeedback;
 }
 
 bool is_empty(const RealtimePayload& payload) {
-  return !payload.challenge && !payload.requests_challenge && payload.responses.empty() && !payload.feedback &&
-         !payload.acknowledgement && payload.call_list.empty() && payload.candidate_set.empty();
+  return !payload.challenge && !payload.requests_challenge && payload.responses.empty() &&
+         !payload.feedback && !payload.acknowledgement && payload.call_list.empty() &&
+         payload.candidate_set.empty();
 }
 
 /// Returns a writer of the plaintext in `buffer`, which leaves room for the header and the tag.

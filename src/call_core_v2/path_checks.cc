@@ -94,7 +94,8 @@ void PathChecks::plan_spare_checks(const CheckSituation& situation) {
 void PathChecks::add_challenge(const Path& path, Priority priority, TimePoint now) {
   due_checks_.push_back({path.id, priority});
   const bool has_direct_path = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
-    return !other.is_relayed() && other.link == path.link && &other != &path && other.answer_time > path.answer_time;
+    return !other.is_relayed() && other.link == path.link && &other != &path &&
+           other.answer_time > path.answer_time;
   });
   if (path.is_triggered || !path.is_public || path.kind == PathKind::kLocal ||
       (may_be_open(path, now) && (path.challenge_count == 0 || has_direct_path))) {

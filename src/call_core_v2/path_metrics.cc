@@ -168,7 +168,8 @@ Duration PathMetrics::get_listener_delay(ServerId relay) const {
   };
   // The listener's report names the link that it uses, which need not be its fastest. A lower
   // delay is that of a link that has failed since.
-  return std::max(peer_status_.base_delay - get_extra_delay(reporting_relay_), get_pool_delay(link)) +
+  return std::max(peer_status_.base_delay - get_extra_delay(reporting_relay_),
+                  get_pool_delay(link)) +
          get_extra_delay(relay);
 }
 
@@ -185,7 +186,8 @@ const Path* PathMetrics::find_relayed_path(LinkId link, TimePoint now) const {
     // An open flow stays in use unless another relay is clearly nearer.
     const Duration cost = get_base_delay(path) + get_penalty(path, now) +
                           (path.traffic ? Duration{} : kSwitchPenalty);
-    const std::tuple rank(path.is_in_doubt(), is_relay_in_doubt(path, now), cost, path.state != PathState::kUsable);
+    const std::tuple rank(path.is_in_doubt(), is_relay_in_doubt(path, now), cost,
+                          path.state != PathState::kUsable);
     if (best != nullptr && rank >= best_rank) continue;
     best = &path;
     best_rank = rank;
@@ -251,8 +253,8 @@ void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
 }
 
 bool PathMetrics::is_relay_in_doubt(const Path& path, TimePoint now) const {
-  return has_relay_failed(path, now) ||
-         (path.state != PathState::kUsable && links_.is_zone_in_doubt(path.link, path.get_relay(), now));
+  return has_relay_failed(path, now) || (path.state != PathState::kUsable &&
+                                         links_.is_zone_in_doubt(path.link, path.get_relay(), now));
 }
 
 Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {

@@ -44,7 +44,9 @@ class PathMetrics {
   /// Returns the relayed path of `link` that is most likely to work, or null.
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
   [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
-  [[nodiscard]] TimePoint get_link_request_time(LinkId link) const { return links_.find_link(link)->request_time; }
+  [[nodiscard]] TimePoint get_link_request_time(LinkId link) const {
+    return links_.find_link(link)->request_time;
+  }
   [[nodiscard]] bool is_crew_moving() const { return links_.is_crew_moving(); }
   [[nodiscard]] bool is_link_up(LinkId link) const;
   [[nodiscard]] bool has_relay_failed(const Path& path, TimePoint now) const {

@@ -273,7 +273,8 @@ void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
 void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
                               TimePoint now) {
   const Feedback& feedback = *payload.feedback;
-  if (feedback.link_status) metrics_.set_peer_status(feedback.link_status->downlink, std::nullopt, now);
+  if (feedback.link_status)
+    metrics_.set_peer_status(feedback.link_status->downlink, std::nullopt, now);
   const std::span<PacketLog::Entry> entries = packets_.apply_feedback(feedback);
   for (const PacketLog::Entry& entry : entries) {
     if (entry.fate != PacketLog::Fate::kArrived) continue;
@@ -372,7 +373,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
 bool PathSet::is_peer_overdue(TimePoint now) const {
   return std::ranges::any_of(challenges_.get_challenges(), [&](const SentChallenge& challenge) {
     const Path* path = table_.find_path(challenge.path);
-    return challenge.send_time > answer_time_ && path != nullptr && (path->is_relayed() || (path->kind == PathKind::kDirect && may_be_open(*path, now))) &&
+    return challenge.send_time > answer_time_ && path != nullptr &&
+           (path->is_relayed() || (path->kind == PathKind::kDirect && may_be_open(*path, now))) &&
            now - challenge.send_time > metrics_.get_challenge_timeout(*path);
   });
 }

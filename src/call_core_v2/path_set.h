@@ -93,7 +93,9 @@ class PathSet final : public FlowObserver {
   /// The caller must send the token on the path `id` and nowhere else.
   [[nodiscard]] ChallengeToken create_challenge(PathId id, TimePoint now);
   /// A packet on the relayed path `id` has asked the peer for challenges. It needs no answer.
-  void record_challenge_request(PathId id, TimePoint now) { checks_.record_check(id, /*is_probe=*/false, now); }
+  void record_challenge_request(PathId id, TimePoint now) {
+    checks_.record_check(id, /*is_probe=*/false, now);
+  }
   /// Call for every flow packet, probes included, and for every packet on a direct path.
   /// A flow packet's hop time must be that of `now`.
   void record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
@@ -142,7 +144,8 @@ class PathSet final : public FlowObserver {
                              bool is_round_trip, TimePoint now);
   void trigger_challenges(LinkId remote_link, TimePoint now);
   void record_media(Path& path, bool is_voice, TimePoint now);
-  /// Returns whether a challenge is overdue on a path that should answer, which most direct pairs never do.
+  /// Returns whether a challenge is overdue on a path that should answer, which most direct pairs
+  /// never do.
   [[nodiscard]] bool is_peer_overdue(TimePoint now) const;
   void mark_failed(Path& path, TimePoint now);
   /// Applies the timeouts of `path` up to `input_time`, and returns the next.

@@ -105,8 +105,10 @@ class PathSelection {
     }
     has_relayed_slack_ =
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
-    const PathSnapshot* backup = relayed == nullptr ? nullptr : find_other_relay(*relayed, relayed->link);
-    has_backup_slack_ = backup == nullptr || needs.deadline - backup->base_delay >= kMinRelayedSlack;
+    const PathSnapshot* backup =
+        relayed == nullptr ? nullptr : find_other_relay(*relayed, relayed->link);
+    has_backup_slack_ =
+        backup == nullptr || needs.deadline - backup->base_delay >= kMinRelayedSlack;
   }
 
   /// `suspect_time` is the start of the current recovery, or `kNever`.
@@ -157,7 +159,8 @@ class PathSelection {
     const auto get_order = [&](const PathSnapshot& path) {
       return std::tuple(path.state == PathState::kFailed,
                         primary.kind == PathKind::kRelayed && path.far_end != primary.far_end,
-                        is_suspect(path), !is_direct_standby(path, primary), path.kind != PathKind::kRelayed,
+                        is_suspect(path), !is_direct_standby(path, primary),
+                        path.kind != PathKind::kRelayed,
                         path.remote_link && path.remote_link == primary.remote_link);
     };
     for (const PathSnapshot& path : paths_) {
@@ -256,7 +259,8 @@ class PathSelection {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
       const bool is_decisive = path.base_delay + kDecisiveDelayGain <= relayed_delay_;
-      const bool is_costly = path.is_contended && !is_decisive && has_relayed_slack_ && has_backup_slack_;
+      const bool is_costly =
+          path.is_contended && !is_decisive && has_relayed_slack_ && has_backup_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;

@@ -39,7 +39,8 @@ class RelayFlow {
   FlowReport record_packet(WideHopTime send_time, TimePoint now);
   /// Returns whether the speaker must hear of a queue, on its uplink or at the listener, at once.
   [[nodiscard]] bool needs_report(const std::optional<DownlinkStatus>& status, TimePoint now) const;
-  /// Returns the digest of `source` for the first two reports to that address, so that one may be lost.
+  /// Returns the digest of `source` for the first two reports to that address, so that one may be
+  /// lost.
   [[nodiscard]] std::optional<AddressDigest> poll_source_digest(const SocketAddress& source);
   void record_report(const FlowReport& report, TimePoint now);
 

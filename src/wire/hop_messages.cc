@@ -280,7 +280,8 @@ std::optional<HopRequest> decode_hop_request(ByteView datagram) {
 AddressDigest compute_address_digest(const SocketAddress& address) {
   // An odd factor makes any change of one byte change the digest.
   constexpr unsigned kFactor = 31;
-  AddressDigest digest{.port = static_cast<std::uint8_t>((address.get_port() >> 8) * kFactor + address.get_port())};
+  AddressDigest digest{
+      .port = static_cast<std::uint8_t>((address.get_port() >> 8) * kFactor + address.get_port())};
   for (const std::uint8_t byte : address.get_ip())
     digest.ip = static_cast<std::uint8_t>(digest.ip * kFactor + byte);
   return digest;
@@ -294,7 +295,8 @@ void encode_flow_report(const FlowReport& report, ByteWriter& writer) {
                    select_bit(status.is_congested, kListenerIsCongested) |
                    select_bit(status.has_copy_standby, kListenerHasCopyStandby) |
                    select_bit(report.listener.has_value(), kHasListenerStatus) |
-                   select_bit(report.is_undeliverable, kIsUndeliverable) | select_bit(report.source.has_value(), kHasSource),
+                   select_bit(report.is_undeliverable, kIsUndeliverable) |
+                   select_bit(report.source.has_value(), kHasSource),
                1);
   writer.write(report.hop);
   writer.write(report.echo);
@@ -329,7 +331,8 @@ std::optional<FlowReport> decode_flow_report(ByteView datagram) {
   if ((flags & kHasListenerStatus) == 0) report.listener.reset();
   if ((flags & kHasFlowId) != 0) report.flow = reader.read<FlowId>();
   if ((flags & kHasMask) != 0) report.unanswered.suspended_links = reader.read<LinkMask>();
-  if ((flags & kHasSource) != 0) report.source = {reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
+  if ((flags & kHasSource) != 0)
+    report.source = {reader.read<std::uint8_t>(), reader.read<std::uint8_t>()};
   if (!reader.is_complete()) return std::nullopt;
   return report;
 }
