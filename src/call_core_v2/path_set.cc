@@ -9,7 +9,7 @@ namespace roamlink::v2 {
 namespace {
 
 // Feedback on a direct path should arrive this long before the limit for unanswered media.
-constexpr Duration kFeedbackLead = 15ms;
+constexpr Duration kFeedbackLead = 100ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
 // A suspect path fails after this long without an answer.
@@ -334,11 +334,11 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   if (path->state != PathState::kUsable && !is_answered) {
     interval = kPrimaryRequestInterval;
   } else if (!path->is_relayed()) {
-    // If a request or its answer is lost, either the next or the one after the timeout must be
-    // answered within the limit. The next packet is assumed to follow as this one did.
-    const Duration time_left = kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt;
-    interval = std::min(interval, std::max(time_left / 2, time_left - path->latest_rtt));
-    return now - path->traffic->request_time + (now - path->traffic->send_time) > interval;
+    // Waiting for the next packet of several frames would leave no time to repeat a lost request.
+    const Duration packing_delay =
+        std::max<Duration>(now - path->traffic->send_time - kPrimaryRequestInterval / 2, {});
+    interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt) -
+               packing_delay / 2;
   } else if (is_primary) {
     interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
