@@ -28,10 +28,8 @@ bool has_silent_far_end(const Path& path, const CheckSituation& situation) {
   return remote != nullptr && remote->is_silent;
 }
 
-/// Returns whether no relay joins the links of `path` within the deadline.
 bool lacks_timely_relay(const Path& path, const CheckSituation& situation) {
-  const std::optional<Duration> delay = situation.table.find_relayed_delay(path);
-  return delay && !situation.demand.is_timely(*delay);
+  return lacks_timely_backup(path, situation.table, situation.demand);
 }
 
 /// Returns whether a better pair makes the check of `path` needless for now.
@@ -43,8 +41,15 @@ bool has_better_pair(const Path& path, const CheckSituation& situation) {
                                 situation.demand.activity == Activity::kTransferring;
   // In silence, one pair on a LAN or mesh is enough, and its renewals replace the keepalives.
   const bool is_per_link = is_per_link_pair || situation.had_media;
+  // A copy should share neither end with a direct primary.
+  const Path* primary = situation.had_media ? situation.primary : nullptr;
+  const auto is_disjoint = [primary](const Path& each) {
+    return primary != nullptr && primary->kind == PathKind::kDirect && each.link != primary->link &&
+           each.remote_link != primary->remote_link;
+  };
   return std::ranges::any_of(situation.table.get_paths(), [&](const Path& other) {
-    if (other.is_relayed() || other.is_in_doubt() || (is_per_link && other.link != path.link) ||
+    if (other.is_relayed() || other.is_in_doubt() || (is_disjoint(path) && !is_disjoint(other)) ||
+        (is_per_link && other.link != path.link) ||
         (is_per_link_pair && other.remote_link != path.remote_link) ||
         !is_better_pair(other, path, now)) {
       return false;
@@ -102,7 +107,8 @@ TimePoint get_resumption_time(const Path& path, const CheckSituation& situation)
   const bool is_preferable =
       metrics.get_base_delay(path) + kDecisiveDelayGain <= metrics.get_base_delay(*primary) ||
       (path.kind < primary->kind &&
-       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now)));
+       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now) ||
+        lacks_timely_relay(path, situation)));
   return is_preferable ? path.check_time + kAdoptionInterval : kNever;
 }
 
@@ -184,10 +190,8 @@ TimePoint get_backoff_time(const Path& path, const CheckSituation& situation) {
 Priority select_challenge_priority(const Path& path, const CheckSituation& situation) {
   const TimePoint now = situation.now;
   // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
-  if (path.challenge_count < kMaxUnansweredCount &&
-      !situation.metrics.is_link_congested(path.link) && lacks_timely_relay(path, situation)) {
-    return Priority::kRecovery;
-  }
+  if (path.challenge_count < kMaxUnansweredCount && lacks_timely_relay(path, situation))
+    return situation.had_media || path.is_triggered ? Priority::kRecovery : Priority::kPreparation;
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     if (situation.is_crowded && now < situation.search_time && !may_be_open(path, now) &&

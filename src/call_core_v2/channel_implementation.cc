@@ -138,8 +138,11 @@ void Channel::Implementation::fill_field(DueField field, const v2::PathSnapshot&
       const auto check = std::ranges::find_if(
           checks, [&](const v2::DueCheck& each) { return each.path == path.id && !each.is_probe; });
       if (check == checks.end()) return;
-      payload.requests_challenge = check->requests_challenge;
-      return attach_challenge(path.id, payload, now);
+      if (!check->requests_challenge) return attach_challenge(path.id, payload, now);
+      payload.requests_challenge = true;
+      // The peer can challenge only the addresses that it knows.
+      state_.attach_candidates(payload);
+      return paths_.record_challenge_request(path.id, now);
     }
     case DueField::kLivenessCheck:
       if (!liveness_.has_check()) return;
@@ -206,12 +209,13 @@ bool Channel::Implementation::needs_direct_standby(TimePoint now) const {
 bool Channel::Implementation::may_announce_candidates(TimePoint now) const {
   // Voice reaches a new link through the relays, but files name it.
   const std::span<const v2::LinkSnapshot> links = links_.get_snapshots();
-  return has_transfers_ || links.empty() || needs_direct_standby(now) ||
+  return has_transfers_ || links.empty() || needs_direct_standby(now) || has_distant_link() ||
          !(links.front().uplink.is_congested || links.front().uplink.is_settling);
 }
 
 bool Channel::Implementation::has_distant_link() const {
   if (calls_.is_empty()) return false;
+  if (paths_.has_distant_relays()) return true;
   const Duration max_delay = get_min_deadline() - clock_.get_clock().get_peer_margin();
   return std::ranges::any_of(links_.get_snapshots(), [&](const v2::LinkSnapshot& link) {
     return link.state == v2::LinkState::kUp && link.role <= v2::LinkRole::kStandby &&
@@ -234,7 +238,8 @@ std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint no
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
   // The candidates of a silent connection wait for its next keepalive.
   if (!state_.has_due_candidates() || !may_announce_candidates(now)) return std::nullopt;
-  if (has_transfers_ || has_distant_link() || needs_direct_standby(now)) return Priority::kRecovery;
+  if (has_transfers_ || needs_direct_standby(now)) return Priority::kRecovery;
+  if (has_distant_link()) return has_voice(now) ? Priority::kRecovery : Priority::kPreparation;
   return has_voice(now) ? std::optional(Priority::kUpkeep) : std::nullopt;
 }
 

@@ -75,7 +75,7 @@ bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, const
   // A partition cuts many hops, and finding each would cost a timeout.
   if (!needs.has_many_listeners && std::ranges::any_of(routes_, has_failed)) return true;
   const Duration hop_delay =
-      (get_base_rtt(route) - links_.get_monitor(link_).get_base_rtt(route.listener_relay)) / 2;
+      (get_base_rtt(route) - links_.get_base_rtt(link_, route.listener_relay)) / 2;
   return path.base_delay + hop_delay + kListenerMargin > needs.deadline && !path.is_contended;
 }
 
@@ -91,17 +91,16 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs&
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
   if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt)
     return *entry->second.min_rtt;
-  const LinkMonitor& monitor = links_.get_monitor(link_);
   const auto is_hop = [](FanOutRoute each) { return each.first_relay != each.listener_relay; };
   // Another route shows how long a request occupies the link, and what a hop adds.
   std::optional<Duration> max_excess;
   for (const auto& [other, state] : routes_) {
     if (state.min_rtt && is_hop(other) == is_hop(route)) {
       max_excess = std::max<std::optional<Duration>>(
-          max_excess, *state.min_rtt - monitor.get_base_rtt(other.first_relay));
+          max_excess, *state.min_rtt - links_.get_base_rtt(link_, other.first_relay));
     }
   }
-  return monitor.get_base_rtt(route.first_relay) +
+  return links_.get_base_rtt(link_, route.first_relay) +
          max_excess.value_or((is_hop(route) ? 2 : 1) * kUnmeasuredHopDelay);
 }
 
@@ -110,8 +109,7 @@ bool FanOutRouter::is_link_thin(TimePoint now) const {
   std::optional<Duration> min_excess;
   for (const auto& [route, state] : routes_) {
     if (!state.min_rtt || now - state.echo_time > kRouteMemory) continue;
-    const Duration excess =
-        *state.min_rtt - links_.get_monitor(link_).get_base_rtt(route.first_relay);
+    const Duration excess = *state.min_rtt - links_.get_base_rtt(link_, route.first_relay);
     min_excess = std::min(excess, min_excess.value_or(excess));
   }
   return min_excess >= kMinThinLinkDelay;
@@ -133,7 +131,7 @@ TimePoint FanOutRouter::get_overdue_time(FanOutRoute route, TimePoint send_time,
   if (echo_time == send_time) return time + kPrimaryRequestInterval;
   // A queue or the copying relay is the likely cause, and that relay is replaced at no cost. The
   // recoveries of all listeners at once would fill a thin link.
-  return std::max(time, report_time_) + links_.get_monitor(link_).get_base_rtt(route.first_relay) +
+  return std::max(time, report_time_) + links_.get_base_rtt(link_, route.first_relay) +
          kPrimaryRequestInterval;
 }
 

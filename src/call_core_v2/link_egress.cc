@@ -92,6 +92,8 @@ TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
       return response_budget_.get_available_time(0, now);
     case Priority::kRecovery:
       return recovery_budget_.get_available_time(0, now);
+    case Priority::kPreparation:
+      return recovery_budget_.get_available_time(recovery_budget_.get_capacity() * 3 / 4, now);
     case Priority::kUpkeep:
       return std::max({upkeep_budget_.get_available_time(0, now),
                        monitor_.get_move_time() + kUpkeepPause, pause_end_time_});
@@ -116,6 +118,7 @@ void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now
     case Priority::kResponse:
       return response_budget_.consume(byte_count, now);
     case Priority::kRecovery:
+    case Priority::kPreparation:
       return recovery_budget_.consume(byte_count * get_cost_factor(now), now);
     case Priority::kExploration:
       if (monitor_.get_snapshot(now).uplink.is_contended) {

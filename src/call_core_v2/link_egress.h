@@ -18,6 +18,7 @@ enum class Priority : std::uint8_t {
   kVoice,        ///< Frames and their feedback.
   kResponse,     ///< Answers to challenges, which the peer would otherwise repeat.
   kRecovery,     ///< Probes, call lists, checks of a talking connection.
+  kPreparation,  ///< Checks and announcements for the direct paths that a later talkspurt needs.
   kCopy,         ///< Copies of frames on a standby.
   kFile,         ///< Limited by the file allowance, at their source.
   kUpkeep,       ///< Keepalives, announcements to silent peers, the search in a hold.
@@ -45,8 +46,9 @@ class PacketSource {
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
 /// Voice, copies and files are limited at their sources. Responses and recovery have a budget
-/// each. Upkeep and exploration share a smaller one, and pause after a move and while input waits
-/// for the CPU. All but that of responses shrink with the link's backlog.
+/// each, and preparation takes the top quarter of the latter. Upkeep and exploration share a
+/// smaller one, and pause after a move and while input waits for the CPU. All but that of responses
+/// shrink with the link's backlog.
 class LinkEgress {
  public:
   /// `sink` and `monitor` must outlive the egress.

@@ -18,6 +18,8 @@ constexpr Duration kMinPlateauDuration = 500ms;
 // A longer constant delay is probably a full queue, and so is any soon after a move.
 constexpr Duration kMaxRouteStep = 100ms;
 constexpr Duration kCrowdDuration = 10s;
+// On a link without voice, a delay that every proof has met for this long is a longer route.
+constexpr Duration kMinProofStepDuration = 20s;
 // For the timers of the sender's application and of the relay.
 constexpr Duration kTimerMargin = 4ms;
 // A sleeping radio needs this long to send its first packet.
@@ -121,6 +123,7 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   Uplink& uplink = ensure_uplink(relay, now);
   const bool is_first = uplink.min_rtt == Duration::max();
   uplink.report_time = now;
+  if (report.source) check_source(uplink, *report.source, now);
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
   LinkLimit known = uplink_.get_limit(now);
@@ -145,6 +148,22 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   if (!adopt_longer_route(extra_delay, uplink.steps.get_step_time(), now)) return;
   uplink_.restart_route();
   uplinks_.clear();
+}
+
+void LinkMonitor::check_source(Uplink& uplink, AddressDigest source, TimePoint now) {
+  const std::optional<AddressDigest> previous = std::exchange(uplink.source, source);
+  const LinkCandidates& own = link_.candidates;
+  if (previous == source || own.reflexive_addresses.empty() || link_.config.mapped_address) return;
+  // A symmetric NAT has another port for each relay.
+  const bool is_known =
+      std::ranges::any_of(own.reflexive_addresses, [&](const SocketAddress& address) {
+        const AddressDigest digest = compute_address_digest(address);
+        return digest == source || (digest.ip == source.ip && own.has_symmetric_nat &&
+                                    (!previous || previous->ip != source.ip));
+      });
+  if (is_known) return;
+  mapping_check_time_ = now;
+  proof_need_ = ProofNeed::kAllRelays;
 }
 
 bool LinkMonitor::adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now) {
@@ -220,6 +239,7 @@ void LinkMonitor::handle_proof(const LinkReachability& reachability) {
   proof_time_ = reachability.sample_send_time;
   if (!health_.has_timeout()) poll_time_ = kNever;
   route_rtt_ = std::clamp(reachability.queueing_delay, Duration{}, route_rtt_);
+  adopt_route_of_proofs(reachability.queueing_delay);
   if (home_rtt_) {
     const Duration queue_delay = reachability.queueing_delay - route_rtt_;
     update_backlog(queue_delay, proof_time_ + *home_rtt_ + queue_delay);
@@ -228,6 +248,20 @@ void LinkMonitor::handle_proof(const LinkReachability& reachability) {
     if (stream.get_arrival_time() > proof_time_)
       stream.limit_delay(reachability.queueing_delay - route_rtt_, stream.get_arrival_time());
   }
+}
+
+void LinkMonitor::adopt_route_of_proofs(Duration extra_rtt) {
+  // Voice measures a route much sooner, and may itself sustain a queue.
+  if (extra_rtt <= route_rtt_ + kRouteChangeRtt || extra_rtt > kMaxRouteStep ||
+      uplink_.get_limit(proof_time_).is_fresh || downlink_.get_limit(proof_time_).is_congested) {
+    proof_step_.reset();
+    return;
+  }
+  if (!proof_step_) proof_step_ = {proof_time_, extra_rtt};
+  proof_step_->min_rtt = std::min(proof_step_->min_rtt, extra_rtt);
+  if (proof_time_ - proof_step_->start_time < kMinProofStepDuration) return;
+  route_rtt_ = std::exchange(proof_step_, std::nullopt)->min_rtt;
+  restart_baselines();
 }
 
 void LinkMonitor::restart_baselines() {
@@ -347,11 +381,14 @@ Duration LinkMonitor::get_base_delay() const {
   return home_rtt_ ? *home_rtt_ / 2 : kInitialBaseDelay;
 }
 
-Duration LinkMonitor::get_base_rtt(ServerId relay) const {
+std::optional<Duration> LinkMonitor::find_measured_rtt(ServerId relay) const {
   const auto uplink = std::ranges::find(uplinks_, relay, &Uplink::relay);
-  if (uplink != uplinks_.end()) return uplink->min_rtt;
+  return uplink == uplinks_.end() ? std::nullopt : std::optional(uplink->min_rtt);
+}
+
+Duration LinkMonitor::get_home_rtt(ServerId home) const {
   const auto& bindings = link_.candidates.bindings;
-  const auto* binding = std::ranges::find(bindings, relay, &RelayBinding::server);
+  const auto* binding = std::ranges::find(bindings, home, &RelayBinding::server);
   return 2 * (get_base_delay() + (binding != bindings.end() ? binding->extra_delay : Duration{}));
 }
 

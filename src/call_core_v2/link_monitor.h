@@ -56,8 +56,10 @@ class LinkMonitor {
   /// A frame that a peer should have sent directly to this link is overdue at `now`.
   void record_overdue_frame(TimePoint now);
   [[nodiscard]] LinkSnapshot get_snapshot(TimePoint now) const;
-  /// Returns the least RTT to `relay`, or an estimate from the nearest home.
-  [[nodiscard]] Duration get_base_rtt(ServerId relay) const;
+  /// Returns the least RTT of the flows to `relay`.
+  [[nodiscard]] std::optional<Duration> find_measured_rtt(ServerId relay) const;
+  /// Returns the least RTT of the proofs to `home`, or to the nearest home if it has no binding.
+  [[nodiscard]] Duration get_home_rtt(ServerId home) const;
 
   // Input of the device.
 
@@ -122,6 +124,13 @@ class LinkMonitor {
     StepDetector steps;  ///< Per relay, since a baseline that starts after a step does not show it.
     Duration min_rtt = Duration::max();
     TimePoint report_time;
+    std::optional<AddressDigest> source;
+  };
+
+  /// Consecutive proofs that have all been slow.
+  struct ProofStep {
+    TimePoint start_time;
+    Duration min_rtt{};  ///< Above the least RTT.
   };
 
   [[nodiscard]] Uplink& ensure_uplink(ServerId relay, TimePoint now);
@@ -130,6 +139,10 @@ class LinkMonitor {
   [[nodiscard]] Duration compute_cost(const LinkSnapshot& snapshot, TimePoint now) const;
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
+  /// Has all bindings proven if `source`, which the relay of `uplink` sees, is a new NAT mapping.
+  void check_source(Uplink& uplink, AddressDigest source, TimePoint now);
+  /// `extra_rtt` is the part of the last proof's RTT above the least.
+  void adopt_route_of_proofs(Duration extra_rtt);
   void handle_proof(const LinkReachability& reachability);
   /// Adds the queues of the estimators, or `round_trip_queue` if that is more.
   void update_backlog(Duration round_trip_queue, TimePoint now);
@@ -153,6 +166,7 @@ class LinkMonitor {
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
   /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
   Duration route_rtt_{};
+  std::optional<ProofStep> proof_step_;
   Duration proof_queue_delay_{};   ///< Of both directions of the last proof.
   Duration min_downlink_queue_{};  ///< That the last proof met.
   LinkRole role_ = LinkRole::kOther;

@@ -11,6 +11,8 @@ namespace {
 
 // A frame may be submitted between two advances, so a snapshot with a measured queue is renewed.
 constexpr Duration kMaxSnapshotAge = 200ms;
+// A hold leaves 2 s to find a link that returns after the longest outage.
+constexpr Duration kMinSearchInterval = 700ms;
 // The IP bytes of a bind request and its response.
 constexpr std::size_t kProofSize = 140;
 
@@ -192,6 +194,7 @@ void LinkTable::send_reports(MonitoredLink& link, TimePoint now) {
                       .preferred_link = selection_.preferred_link,
                       .standby_link = selection_.standby_link,
                       .is_overdue = due->is_overdue && standby};
+    report.status.base_delay = get_monitor(selection_.preferred_link).get_home_rtt(due->relay) / 2;
     const std::optional<LinkId> other = due->uses_other_link ? standby : std::nullopt;
     if (other) context_.directory.send_link_report(id, *other, due->relay, report);
     // The relay ignores a second report of the same age, and this one may show a new NAT mapping.
@@ -224,6 +227,20 @@ void LinkTable::verify_mappings(TimePoint now) {
   for (MonitoredLink* link : links_) link->monitor.verify_mapping(now);
 }
 
+bool LinkTable::has_outage_since(TimePoint time) const {
+  return std::ranges::all_of(links_, [time](const MonitoredLink* link) {
+    return link->is_silent() || link->return_time > time;
+  });
+}
+
+void LinkTable::search_homes(TimePoint now) {
+  if (now - search_time_ < kMinSearchInterval) return;
+  search_time_ = now;
+  for (const MonitoredLink* link : links_) {
+    if (link->is_silent()) context_.directory.refresh_bindings(link->get_id(), now);
+  }
+}
+
 void LinkTable::advance(bool has_calls, TimePoint now) {
   has_calls_ = has_calls;
   if (const TimePoint time = context_.input_clock.get_discontinuity_time();
@@ -248,6 +265,28 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
     if (!holds_reports(*link)) send_reports(*link, now);
     send_proofs(*link, now);
   }
+}
+
+Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
+  const MonitoredLink& local = *find_link(link);
+  if (const std::optional<Duration> rtt = local.monitor.find_measured_rtt(relay)) return *rtt;
+  const auto& homes = local.candidates.bindings;
+  const auto* home = std::ranges::find(homes, relay, &RelayBinding::server);
+  if (home == homes.end()) {
+    home = std::ranges::find_if(homes, [&](const RelayBinding& each) {
+      return context_.directory.get_pool_map().shares_zone(each.server, relay);
+    });
+  }
+  return local.monitor.get_home_rtt(home == homes.end() ? relay : home->server);
+}
+
+bool LinkTable::is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) const {
+  const LinkReachability& reachability = context_.directory.get_reachability(link);
+  const auto shares_zone = [&](ServerId other) {
+    return context_.directory.get_pool_map().shares_zone(other, relay);
+  };
+  return std::ranges::any_of(reachability.silent_homes, shares_zone) ||
+         std::ranges::any_of(failures_.list_failed_relays(now), shares_zone);
 }
 
 Duration LinkTable::get_answer_delay(LinkId link) const {

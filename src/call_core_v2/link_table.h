@@ -28,6 +28,10 @@ struct MonitoredLink : LocalLink {
   LinkMonitor monitor{*this};
   LinkEgress egress;
   FilePathCounter file_paths;
+  TimePoint request_time = kDistantPast;  ///< Of the last request for a flow report.
+  TimePoint return_time =
+      kDistantPast;  ///< It was heard after being down, if only from a neighbor.
+  TimePoint relay_receive_time = kDistantPast;  ///< Of any datagram from the address of a relay.
 };
 
 /// The links of the device. It ranks them, and sends their reports and proofs. A change of a
@@ -67,14 +71,23 @@ class LinkTable {
   [[nodiscard]] FilePathCounter& get_file_paths(LinkId link) { return find_link(link)->file_paths; }
   /// Returns how much longer than the base RTT an answer on `link` may take.
   [[nodiscard]] Duration get_answer_delay(LinkId link) const;
+  /// Returns the least RTT from `link` to `relay`, or to the home in its zone if no flow has
+  /// measured it. Precondition: the link exists.
+  [[nodiscard]] Duration get_base_rtt(LinkId link, ServerId relay) const;
+  /// Returns whether a relay in the zone of `relay` has failed, or is a silent home of `link`.
+  [[nodiscard]] bool is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) const;
   /// Returns how long after its request a flow report is overdue. Precondition: the link exists.
   [[nodiscard]] Duration get_report_timeout(LinkId link, ServerId relay) const {
-    return find_link(link)->monitor.get_base_rtt(relay) + get_answer_delay(link);
+    return get_base_rtt(link, relay) + get_answer_delay(link);
   }
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
   /// Has each link's bindings checked, because a peer that should be heard is not. Rate-limited.
   void verify_mappings(TimePoint now);
+  /// Returns whether each link is down, or has returned after `time`.
+  [[nodiscard]] bool has_outage_since(TimePoint time) const;
+  /// Asks every home on the links that are down, because a hold is about to expire. Rate-limited.
+  void search_homes(TimePoint now);
   /// Lets a metered standby take copies, because relayed frames are late without them.
   void record_late_frames(TimePoint now) { late_time_ = now; }
   /// Withdraws `source` from the egress of every link.
@@ -158,6 +171,7 @@ class LinkTable {
   std::size_t connection_count_ = 0;
   bool has_calls_ = false;
   TimePoint advance_time_;
+  TimePoint search_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock, as last applied.
   TimePoint snapshot_expiry_time_ = kNever;

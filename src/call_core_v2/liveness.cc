@@ -26,13 +26,19 @@ constexpr Duration kHoldReportDelay = 700ms;
 // Without a session, only the closing of the last call remains to be announced.
 constexpr std::uint32_t kMaxIdleAttemptCount = 6;
 
-/// Returns the path number `index`, modulo their count, of those that satisfy `predicate`.
+/// Returns the path number `index`, modulo their count, of those that satisfy `predicate`. Paths
+/// whose link or relay is in doubt count only if all are.
 template <typename Predicate>
 std::optional<PathId> select_in_turn(std::span<const PathSnapshot> paths, std::size_t index,
                                      const Predicate& predicate) {
+  const auto is_promising = [&](const PathSnapshot& path) {
+    return predicate(path) && path.kind == PathKind::kRelayed && path.state < PathState::kSuspect &&
+           !path.is_relay_in_doubt;
+  };
+  const bool has_promising_path = std::ranges::any_of(paths, is_promising);
   absl::InlinedVector<PathId, 16> ids;
   for (const PathSnapshot& path : paths) {
-    if (predicate(path)) ids.push_back(path.id);
+    if (has_promising_path ? is_promising(path) : predicate(path)) ids.push_back(path.id);
   }
   if (ids.empty()) return std::nullopt;
   // The order of `paths` changes with their states.
@@ -47,6 +53,7 @@ bool is_relayed(const PathSnapshot& path) { return path.kind == PathKind::kRelay
 Liveness::Liveness(const CoreContext& context, DeviceId peer, PathSet& paths,
                    PacketBuilder& builder, TimePoint now)
     : input_clock_(context.input_clock),
+      links_(get_link_table(context.links)),
       paths_(paths),
       builder_(builder),
       evidence_time_(now),
@@ -125,7 +132,7 @@ Duration Liveness::get_retry_interval(const Demand& demand) const {
   // Frames keep asking the relays, so a congested link spares the search beside them.
   if (demand.needs_path && is_congested_ && !demand.check && has_confirmed_path_before())
     return kCongestedAttemptInterval;
-  if (demand.needs_path) return kMinAttemptInterval;
+  if (demand.needs_path) return std::max(kMinAttemptInterval, rtt_ * 5 / 4);
   const bool is_final = attempt_time_ - get_evidence_time() >= kFinalSearchAge;
   const Duration min_interval =
       demand.check == Priority::kRecovery ? kMinAttemptInterval : kMinSilentRetryInterval;
@@ -178,8 +185,13 @@ void Liveness::send_attempt(const Demand& demand, TimePoint now) {
   // Time is short in the first retry of a keepalive and at the end of a hold; see
   // `kKeepaliveInterval`. Those attempts go through all relays of the peer at once.
   // While a crew moves, a failed link explains the lost keepalives of half of its connections.
-  const bool is_wide = (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving) ||
-                       (!demand.needs_path && now - get_evidence_time() >= kFinalSearchAge);
+  // After an outage of this device's own links, one search per link serves all its connections.
+  const bool is_final = !demand.needs_path && now - get_evidence_time() >= kFinalSearchAge;
+  const bool has_own_outage = links_.has_outage_since(get_evidence_time());
+  if (is_final && has_own_outage) links_.search_homes(now);
+  const bool is_wide =
+      !has_own_outage &&
+      (is_final || (index == 1 && priority == Priority::kUpkeep && !demand.is_crew_moving));
   const std::size_t relay_count = is_wide ? kHomeServerCount : 1;
   const auto mark_path = [&](std::optional<PathId> each) {
     if (each) builder_.mark_field(DueField::kLivenessCheck, *each, priority, now);

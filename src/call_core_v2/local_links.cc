@@ -9,6 +9,8 @@ namespace {
 
 // A round trip to a relay with this much queue shows that answers of peers are being dropped.
 constexpr Duration kOverloadQueueDelay = 120ms;
+// After a link returns, its connections try the relays of their peers in turn.
+constexpr Duration kReturnSearchDuration = 10s;
 
 v2::RelayStream::Content classify_content(const PacketHeader& header) {
   using enum v2::RelayStream::Content;
@@ -73,18 +75,21 @@ bool LocalLinks::has_overloaded_return(TimePoint time, TimePoint now) const {
   return std::ranges::any_of(get_links(), [&](const LocalLink* link) {
     const LinkId id = link->get_id();
     const LinkReachability& reachability = implementation_->context.directory.get_reachability(id);
-    const v2::LinkReturn& link_return = implementation_->candidates.get_return(id);
+    const v2::MonitoredLink& monitored = *implementation_->find_link(id);
     // A full queue may drop every request, and then leaves no sample of its delay.
-    return link_return.time > time && !link->is_silent() &&
+    return monitored.return_time > time && !link->is_silent() &&
            (implementation_->get_monitor(id).is_uplink_congested(now) ||
             reachability.queueing_delay > kOverloadQueueDelay ||
-            (!reachability.is_responsive && link_return.pool_time > time));
+            (monitored.relay_receive_time >= monitored.return_time &&
+             (!reachability.is_responsive || now - monitored.return_time < kReturnSearchDuration)));
   });
 }
 
 MutableByteView LocalLinks::handle_relay_datagram(const Route& route, ServerId relay,
                                                   MutableByteView datagram, TimePoint now) {
   implementation_->pending_trailer.reset();
+  if (v2::MonitoredLink* link = implementation_->find_link(route.link))
+    link->relay_receive_time = now;
   if (is_hop_message(datagram)) {
     implementation_->handle_flow_report(route.link, relay, datagram, now);
     return {};

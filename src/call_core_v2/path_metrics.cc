@@ -56,10 +56,15 @@ void apply_limit(const LinkLimit& limit, PathSnapshot& snapshot) {
 
 }  // namespace
 
-void PathMetrics::set_peer_status(const DownlinkStatus& status, TimePoint now) {
+void PathMetrics::set_peer_status(const DownlinkStatus& status, std::optional<ServerId> relay,
+                                  TimePoint now) {
   const Duration base_delay = peer_status_.base_delay;
   peer_status_ = status;
-  if (status.base_delay == Duration{}) peer_status_.base_delay = base_delay;
+  if (relay) {
+    reporting_relay_ = *relay;
+  } else {
+    peer_status_.base_delay = base_delay;
+  }
   peer_status_time_ = now;
   // A standby that takes no copies is contended too, and leaves a direct path without protection.
   const auto link_count =
@@ -140,7 +145,7 @@ Duration PathMetrics::get_uplink_delay(const Path& path) const {
   const LinkSnapshot* link = links_.find_snapshot(path.link);
   // The estimator knows only the queue that recent flows have met.
   const LinkReachability& proofs = context_.directory.get_reachability(path.link);
-  return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+  return links_.get_base_rtt(path.link, path.get_relay()) / 2 +
          std::max(link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold,
                   proofs.queueing_delay - proofs.min_downlink_queue);
 }
@@ -157,11 +162,15 @@ const LinkCandidates* PathMetrics::find_listener_link(ServerId relay) const {
 Duration PathMetrics::get_listener_delay(ServerId relay) const {
   const LinkCandidates* link = find_listener_link(relay);
   if (link == nullptr) return kDefaultPoolDelay;
-  const auto* binding = std::ranges::find(link->bindings, relay, &RelayBinding::server);
+  const auto get_extra_delay = [link](ServerId server) -> Duration {
+    const auto* binding = std::ranges::find(link->bindings, server, &RelayBinding::server);
+    return binding == link->bindings.end() ? Duration{} : binding->extra_delay;
+  };
   // The listener's report names the link that it uses, which need not be its fastest. A lower
   // delay is that of a link that has failed since.
-  return std::max(peer_status_.base_delay, get_pool_delay(link)) +
-         (binding == link->bindings.end() ? Duration{} : Duration(binding->extra_delay));
+  return std::max(peer_status_.base_delay - get_extra_delay(reporting_relay_),
+                  get_pool_delay(link)) +
+         get_extra_delay(relay);
 }
 
 std::optional<SocketAddress> PathMetrics::find_address(const Path& path) const {
@@ -171,13 +180,14 @@ std::optional<SocketAddress> PathMetrics::find_address(const Path& path) const {
 
 const Path* PathMetrics::find_relayed_path(LinkId link, TimePoint now) const {
   const Path* best = nullptr;
-  std::tuple<bool, Duration, bool> best_rank;
+  std::tuple<bool, bool, Duration, bool> best_rank;
   for (const Path& path : table_.get_paths()) {
     if (!path.is_relayed() || path.link != link) continue;
     // An open flow stays in use unless another relay is clearly nearer.
     const Duration cost = get_base_delay(path) + get_penalty(path, now) +
                           (path.traffic ? Duration{} : kSwitchPenalty);
-    const std::tuple rank(path.is_in_doubt(), cost, path.state != PathState::kUsable);
+    const std::tuple rank(path.is_in_doubt(), is_relay_in_doubt(path, now), cost,
+                          path.state != PathState::kUsable);
     if (best != nullptr && rank >= best_rank) continue;
     best = &path;
     best_rank = rank;
@@ -214,7 +224,7 @@ PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint 
 
 Duration PathMetrics::get_base_delay(const Path& path) const {
   if (path.is_relayed()) {
-    return links_.get_monitor(path.link).get_base_rtt(path.get_relay()) / 2 +
+    return links_.get_base_rtt(path.link, path.get_relay()) / 2 +
            get_listener_delay(path.get_relay());
   }
   if (path.traffic && path.traffic->meter)
@@ -224,11 +234,15 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
          get_pool_delay(table_.find_remote_link(path));
 }
 
-bool PathMetrics::is_listener_overdue(const Path& path, const FlowReport& report) const {
+Duration PathMetrics::get_listener_timeout(const Path& path) const {
   // Covers jitter, and a listener that waits for its preferred link before it reports.
   constexpr Duration kMargin = 30ms;
+  return 2 * get_listener_delay(path.get_relay()) + kMargin;
+}
+
+bool PathMetrics::is_listener_overdue(const Path& path, const FlowReport& report) const {
   return !report.listener && path.traffic->voice_time == path.traffic->media_time &&
-         report.unanswered.unanswered_age > 2 * get_listener_delay(path.get_relay()) + kMargin;
+         report.unanswered.unanswered_age > get_listener_timeout(path);
 }
 
 void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
@@ -238,11 +252,16 @@ void PathMetrics::prefer_relay(ServerId relay, TimePoint now) {
   preference_end_time_ = now + kPreferenceDuration;
 }
 
+bool PathMetrics::is_relay_in_doubt(const Path& path, TimePoint now) const {
+  return has_relay_failed(path, now) || (path.state != PathState::kUsable &&
+                                         links_.is_zone_in_doubt(path.link, path.get_relay(), now));
+}
+
 Duration PathMetrics::get_penalty(const Path& path, TimePoint now) const {
   if (path.is_relayed()) {
     const int doubt_count = std::min<int>(path.challenge_count, kMaxUnansweredCount) / 2 +
                             (path.origin == PathOrigin::kUnlisted ? 1 : 0) +
-                            (links_.has_relay_failed(path.get_relay(), now) ? 1 : 0);
+                            (is_relay_in_doubt(path, now) ? 1 : 0);
     const bool is_unverified = now < preference_end_time_ && path.get_relay() != preferred_relay_;
     return doubt_count * kDoubtPenalty + (is_unverified ? kDoubtPenalty / 2 : Duration{});
   }
@@ -288,6 +307,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
   if (path.is_relayed()) {
     snapshot.is_speculative =
         local.candidates.pool_delay == Duration{} && path.answer_time == kDistantPast;
+    snapshot.is_relay_in_doubt = is_relay_in_doubt(path, now);
     snapshot.level = std::min(snapshot.level, peer.level);
     snapshot.queue_delay += peer.queue_delay;
     // The listener does not report its jitter, which is assumed to be the same.

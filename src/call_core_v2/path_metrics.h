@@ -14,8 +14,8 @@ class PathMetrics {
   PathMetrics(const CoreContext& context, LinkTable& links, const PathTable& table)
       : context_(context), links_(links), table_(table) {}
 
-  /// `status.base_delay` is zero if unknown.
-  void set_peer_status(const DownlinkStatus& status, TimePoint now);
+  /// `status.base_delay` is the peer's delay from `relay`, and is ignored without one.
+  void set_peer_status(const DownlinkStatus& status, std::optional<ServerId> relay, TimePoint now);
 
   /// Makes the other relays costlier for a moment, because `relay` has just answered.
   void prefer_relay(ServerId relay, TimePoint now);
@@ -34,6 +34,8 @@ class PathMetrics {
   [[nodiscard]] Duration get_base_delay(const Path& path) const;
   /// Returns after how long a flow report, or feedback on a direct path, is overdue.
   [[nodiscard]] Duration get_request_timeout(const Path& path, TimePoint now) const;
+  /// Returns how long the listener may take to answer the relay of `path`.
+  [[nodiscard]] Duration get_listener_timeout(const Path& path) const;
   /// Returns whether `report` shows that the listener has not answered the start of the media, as
   /// when its binding at the relay of `path` is stale after a NAT rebind.
   [[nodiscard]] bool is_listener_overdue(const Path& path, const FlowReport& report) const;
@@ -43,6 +45,9 @@ class PathMetrics {
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
   [[nodiscard]] bool has_spare_capacity() const { return links_.has_spare_capacity(); }
   [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
+  [[nodiscard]] TimePoint get_link_request_time(LinkId link) const {
+    return links_.find_link(link)->request_time;
+  }
   [[nodiscard]] bool is_crew_moving() const { return links_.is_crew_moving(); }
   [[nodiscard]] bool is_link_up(LinkId link) const;
   [[nodiscard]] bool has_relay_failed(const Path& path, TimePoint now) const {
@@ -67,6 +72,7 @@ class PathMetrics {
   [[nodiscard]] std::optional<SocketAddress> find_address(const Path& path) const;
   /// Returns the one-way delay from `relay` to the peer.
   [[nodiscard]] Duration get_listener_delay(ServerId relay) const;
+  [[nodiscard]] bool is_relay_in_doubt(const Path& path, TimePoint now) const;
   [[nodiscard]] Duration get_penalty(const Path& path, TimePoint now) const;
 
   const CoreContext& context_;
@@ -77,6 +83,7 @@ class PathMetrics {
   TimePoint peer_contention_time_ = kDistantPast;
   TimePoint preference_end_time_ = kDistantPast;
   ServerId preferred_relay_{};
+  ServerId reporting_relay_{};  ///< To which `peer_status_.base_delay` refers.
 };
 
 }  // namespace roamlink::v2

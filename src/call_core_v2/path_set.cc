@@ -45,7 +45,7 @@ void record_fate(Path& path, bool has_arrived, TimePoint now) {
 auto rank_control_path(const PathSnapshot& path) {
   const bool may_work = path.kind == PathKind::kRelayed || path.may_send_media;
   return std::tuple(path.state == PathState::kFailed || !may_work,
-                    path.state == PathState::kSuspect, path.cost);
+                    path.state == PathState::kSuspect, path.is_relay_in_doubt, path.cost);
 }
 
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
@@ -133,14 +133,12 @@ void PathSet::mark_failed(Path& path, TimePoint now) {
   path.state = PathState::kFailed;
   path.suspect_time = std::min(path.suspect_time, now);
   if (!path.is_relayed()) return;
-  // The relay is at fault if it is silent on all links, while another one answers on this link.
-  bool has_other_answer = false;
-  for (const Path& other : table_.get_paths()) {
-    if (!other.is_relayed() || other.answer_time < path.suspect_time) continue;
-    if (other.get_relay() == path.get_relay()) return;
-    has_other_answer |= other.link == path.link;
-  }
-  if (has_other_answer) links_.record_relay_failure(path.get_relay(), now);
+  // The relay is at fault if it is silent on all links, while this link receives.
+  const bool has_answered = std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
+    return other.far_end == path.far_end && other.answer_time >= path.suspect_time;
+  });
+  if (!has_answered && links_.get_monitor(path.link).get_evidence_time() > path.suspect_time)
+    links_.record_relay_failure(path.get_relay(), now);
 }
 
 void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
@@ -161,16 +159,18 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
         .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
                             answer->sent_count, answer->received_count, now);
   }
-  if (report.listener) metrics_.set_peer_status(*report.listener, now);
+  if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);
-  if (report.is_undeliverable || metrics_.is_listener_overdue(*path, report)) {
+  // Every other relay would need a proof too, and would start to wait for it later.
+  const bool awaits_proof = answer->send_time < path->traffic->proof_end_time;
+  if ((report.is_undeliverable && !awaits_proof) || metrics_.is_listener_overdue(*path, report)) {
     // In a pause, no later report would show that the relay has got its proof.
     if (demand_.has_media()) path->mark_suspect(now);
     path->answer_time = now;
   } else {
     path->mark_usable(now);
     path->challenge_count = 0;
-    relay_answer_time_ = now;
+    if (!report.is_undeliverable) relay_answer_time_ = now;
   }
   owner_.request_advance();
 }
@@ -274,7 +274,8 @@ void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
 void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
                               TimePoint now) {
   const Feedback& feedback = *payload.feedback;
-  if (feedback.link_status) metrics_.set_peer_status(feedback.link_status->downlink, now);
+  if (feedback.link_status)
+    metrics_.set_peer_status(feedback.link_status->downlink, std::nullopt, now);
   const std::span<PacketLog::Entry> entries = packets_.apply_feedback(feedback);
   for (const PacketLog::Entry& entry : entries) {
     if (entry.fate != PacketLog::Fate::kArrived) continue;
@@ -333,7 +334,11 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   if (path->state != PathState::kUsable && !is_answered) {
     interval = kPrimaryRequestInterval;
   } else if (!path->is_relayed()) {
-    interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt);
+    // Waiting for the next packet of several frames would leave no time to repeat a lost request.
+    const Duration packing_delay =
+        std::max<Duration>(now - path->traffic->send_time - kPrimaryRequestInterval / 2, {});
+    interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt) -
+               packing_delay / 2;
   } else if (is_primary) {
     interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
@@ -359,6 +364,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const std::optional<Handover> handover = ledger_.make_handover(
       path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(),
       now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
+  if (handover && path->state == PathState::kUnvalidated)
+    path->traffic->proof_end_time = now + metrics_.get_listener_timeout(*path);
   path->traffic->next_packet = {
       .options = options, .is_complete = !is_deferred, .fan_out_relay = fan_out_relay};
   return FlowHeader{flow.get_hop(), handover ? std::nullopt : flow.find_id(options, now), handover};
@@ -367,7 +374,8 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
 bool PathSet::is_peer_overdue(TimePoint now) const {
   return std::ranges::any_of(challenges_.get_challenges(), [&](const SentChallenge& challenge) {
     const Path* path = table_.find_path(challenge.path);
-    return challenge.send_time > answer_time_ && path != nullptr && path->is_relayed() &&
+    return challenge.send_time > answer_time_ && path != nullptr &&
+           (path->is_relayed() || (path->kind == PathKind::kDirect && may_be_open(*path, now))) &&
            now - challenge.send_time > metrics_.get_challenge_timeout(*path);
   });
 }
@@ -429,7 +437,7 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   if (!requests_report) return;
   traffic.request_time = now;
   if (path->is_relayed()) {
-    path->check_time = now;
+    path->check_time = links_.find_link(path->link)->request_time = now;
     if (path->state == PathState::kUnvalidated) path->state = PathState::kValidating;
     checks_.record_check(id, /*is_probe=*/true, now);
   } else if (realtime_number) {
@@ -552,6 +560,13 @@ std::optional<PathId> PathSet::find_control_path(TimePoint now) const {
     if (!best || rank_control_path(snapshot) < rank_control_path(*best)) best = snapshot;
   }
   return best ? std::optional(best->id) : std::nullopt;
+}
+
+bool PathSet::has_distant_relays() const {
+  return std::ranges::any_of(table_.get_paths(), [this](const Path& path) {
+    return !path.is_relayed() && metrics_.is_link_up(path.link) &&
+           lacks_timely_backup(path, table_, demand_);
+  });
 }
 
 std::optional<PathId> PathSet::find_reply_path(LinkId link, TimePoint now) const {

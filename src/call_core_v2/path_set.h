@@ -92,6 +92,10 @@ class PathSet final : public FlowObserver {
       std::optional<ServerId> fan_out_relay = std::nullopt);
   /// The caller must send the token on the path `id` and nowhere else.
   [[nodiscard]] ChallengeToken create_challenge(PathId id, TimePoint now);
+  /// A packet on the relayed path `id` has asked the peer for challenges. It needs no answer.
+  void record_challenge_request(PathId id, TimePoint now) {
+    checks_.record_check(id, /*is_probe=*/false, now);
+  }
   /// Call for every flow packet, probes included, and for every packet on a direct path.
   /// A flow packet's hop time must be that of `now`.
   void record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
@@ -113,6 +117,8 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::optional<PathSnapshot> find_snapshot(PathId id, TimePoint now) const;
   /// Returns the path for a packet without media: the primary or the cheapest that may work.
   [[nodiscard]] std::optional<PathId> find_control_path(TimePoint now) const;
+  /// Returns whether a link that is up needs direct paths, because its relays are too distant.
+  [[nodiscard]] bool has_distant_relays() const;
   /// Returns the relayed path for an answer to a packet that a relay delivered on `link`.
   [[nodiscard]] std::optional<PathId> find_reply_path(LinkId link, TimePoint now) const;
   /// Returns the path that leads back to the source of `packet`, if that is direct and known.
@@ -140,7 +146,8 @@ class PathSet final : public FlowObserver {
                              bool is_round_trip, TimePoint now);
   void trigger_challenges(LinkId remote_link, TimePoint now);
   void record_media(Path& path, bool is_voice, TimePoint now);
-  /// Returns whether a challenge through a relay is overdue. Most direct pairs never answer.
+  /// Returns whether a challenge is overdue on a path that should answer, which most direct pairs
+  /// never do.
   [[nodiscard]] bool is_peer_overdue(TimePoint now) const;
   void mark_failed(Path& path, TimePoint now);
   /// Applies the timeouts of `path` up to `input_time`, and returns the next.

@@ -15,6 +15,10 @@ namespace roamlink::v2 {
 /// A direct path that is this much faster than a relayed one is preferred also on a contended link.
 inline constexpr Duration kDecisiveDelayGain = 20ms;
 
+/// A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
+/// preferred there if it and another one leave this much of the deadline for jitter.
+inline constexpr Duration kMinRelayedSlack = 8ms;
+
 /// Voice that has met no queue for this long after a move shows that the new link has room.
 inline constexpr Duration kMeasuredMoveAge = 600ms;
 
@@ -55,6 +59,8 @@ struct PathSnapshot {
   bool has_shortage = false;
   /// Relayed, from a link on which no relay has answered yet, as on a LAN without servers.
   bool is_speculative = false;
+  /// Relayed and not in use, and the relay or another server of its zone has stopped answering.
+  bool is_relay_in_doubt = false;
   bool shares_gateway_uplink = false;  ///< See `LinkSnapshot::is_forwarding`.
   bool has_remote_standby = false;
   bool is_metered = false;  ///< At either end.

@@ -10,9 +10,6 @@ namespace {
 
 // A path replaces the primary if it is this much cheaper, which is more than jitter explains.
 constexpr Duration kSwitchMargin = 10ms;
-// A relay fails over faster and costs a contended link fewer bytes than a direct path does. It is
-// preferred there if it leaves this much of the deadline for jitter.
-constexpr Duration kMinRelayedSlack = 8ms;
 // A congested link at this level has no bytes to spare.
 constexpr float kMaxScarceLevel = 0.15F;
 // A link with such a queue takes no optional copies.
@@ -80,6 +77,13 @@ Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
 }
 
+/// Returns whether copies on `path` protect the direct `primary` as well as a relay would.
+bool is_direct_standby(const PathSnapshot& path, const PathSnapshot& primary) {
+  return primary.kind == PathKind::kDirect && path.kind == PathKind::kDirect &&
+         path.state == PathState::kUsable && !path.is_congested &&
+         (path.remote_link != primary.remote_link || !primary.has_remote_standby);
+}
+
 /// The inputs of one `select_paths`.
 class PathSelection {
  public:
@@ -101,6 +105,10 @@ class PathSelection {
     }
     has_relayed_slack_ =
         relayed != nullptr && needs.deadline - relayed->base_delay >= kMinRelayedSlack;
+    const PathSnapshot* backup =
+        relayed == nullptr ? nullptr : find_other_relay(*relayed, relayed->link);
+    has_backup_slack_ =
+        backup == nullptr || needs.deadline - backup->base_delay >= kMinRelayedSlack;
   }
 
   /// `suspect_time` is the start of the current recovery, or `kNever`.
@@ -151,7 +159,8 @@ class PathSelection {
     const auto get_order = [&](const PathSnapshot& path) {
       return std::tuple(path.state == PathState::kFailed,
                         primary.kind == PathKind::kRelayed && path.far_end != primary.far_end,
-                        is_suspect(path), path.kind != PathKind::kRelayed,
+                        is_suspect(path), !is_direct_standby(path, primary),
+                        path.kind != PathKind::kRelayed,
                         path.remote_link && path.remote_link == primary.remote_link);
     };
     for (const PathSnapshot& path : paths_) {
@@ -250,7 +259,8 @@ class PathSelection {
     if (path.kind == PathKind::kLocal) return Preference::kLocal;
     if (path.kind == PathKind::kDirect) {
       const bool is_decisive = path.base_delay + kDecisiveDelayGain <= relayed_delay_;
-      const bool is_costly = path.is_contended && !is_decisive && has_relayed_slack_;
+      const bool is_costly =
+          path.is_contended && !is_decisive && has_relayed_slack_ && has_backup_slack_;
       return is_costly ? Preference::kCostlyDirect : Preference::kDirect;
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
@@ -270,6 +280,7 @@ class PathSelection {
   Duration least_delay_ = Duration::max();  ///< Of the paths that may work.
   Duration relayed_delay_{};
   bool has_relayed_slack_ = false;
+  bool has_backup_slack_ = false;  ///< Of the relay that would replace the best.
 };
 
 /// Returns whether a working primary has a copy on a standby for which `has_room` holds.
