@@ -77,13 +77,6 @@ Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
 }
 
-/// Returns whether copies on `path` protect the direct `primary` as well as a relay would.
-bool is_direct_standby(const PathSnapshot& path, const PathSnapshot& primary) {
-  return primary.kind == PathKind::kDirect && path.kind == PathKind::kDirect &&
-         path.state == PathState::kUsable && !path.is_congested &&
-         (path.remote_link != primary.remote_link || !primary.has_remote_standby);
-}
-
 /// The inputs of one `select_paths`.
 class PathSelection {
  public:
@@ -124,9 +117,11 @@ class PathSelection {
       if (answered != nullptr) return answered;
       if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
-    // A preference is no reason to leave a working path for one that may not work.
+    // A preference is no reason to leave a working path for one that may not work. After a
+    // recovery, the delays of the relayed paths may still be those to the listener's failed link.
     if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable &&
-        best->state != PathState::kUsable && get_health(*current) == get_health(*best)) {
+        (best->state != PathState::kUsable || needs_.has_recovered) &&
+        get_health(*current) == get_health(*best)) {
       return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
@@ -265,6 +260,18 @@ class PathSelection {
     }
     const bool is_preferred = !links_.empty() && links_.front().id == path.link;
     return is_preferred ? Preference::kPreferredLink : Preference::kOtherLink;
+  }
+
+  /// Returns whether copies on `path` protect the direct `primary` as well as a relay would.
+  [[nodiscard]] bool is_direct_standby(const PathSnapshot& path,
+                                       const PathSnapshot& primary) const {
+    const auto reaches_other_link = [&](const PathSnapshot& each) {
+      return each.kind == PathKind::kDirect && each.remote_link != primary.remote_link;
+    };
+    return primary.kind == PathKind::kDirect && path.kind == PathKind::kDirect &&
+           path.state == PathState::kUsable && !path.is_congested &&
+           (reaches_other_link(path) ||
+            (!primary.has_remote_standby && std::ranges::none_of(paths_, reaches_other_link)));
   }
 
   [[nodiscard]] bool is_link_up(LinkId id) const {
