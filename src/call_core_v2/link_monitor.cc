@@ -208,7 +208,8 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   evidence_time_ -= arrival.extra_delay;
   poll_time_ = kNever;
   downlink_.record_delivery(arrival.sent_count, 1, now);
-  if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}))
+  if (downlink_.add_sample({now - arrival.extra_delay, now, arrival.extra_delay, has_voice}) &&
+      limit.level - downlink_.get_limit(now).level >= kMinReportedLevelDecrease)
     request_reports(now);
   update_backlog({}, now);
   if (adopt_longer_route(arrival.extra_delay, downlink_.get_step_time(), now)) {

@@ -7,6 +7,8 @@ namespace roamlink::v2 {
 namespace {
 
 constexpr Duration kSwitchCost = 10ms;
+// Files cause a shorter queue whenever they find the capacity, and must yield to copies.
+constexpr Duration kMaxCopyBacklog = 10ms;
 
 /// In descending order of preference.
 enum class Tier : std::uint8_t {
@@ -32,8 +34,7 @@ Tier get_tier(const RankedLink& link) {
 bool has_room_for_copies(const RankedLink& link) {
   if (link.snapshot.state != LinkState::kUp || link.is_dependent || link.is_metered) return false;
   // Only its copies can show that a lossy link has recovered, and they build no queue.
-  return get_tier(link) == Tier::kLossy ||
-         (!link.snapshot.uplink.is_congested && !link.snapshot.downlink.is_congested);
+  return get_tier(link) == Tier::kLossy || link.snapshot.backlog <= kMaxCopyBacklog;
 }
 
 }  // namespace
@@ -54,7 +55,8 @@ void rank_links(std::span<RankedLink> links, std::optional<LinkId> incumbent) {
     if (index == 0) role = LinkRole::kPreferred;
     if (index == 1 && link.has_bindings) role = LinkRole::kStandby;
     link.snapshot.role = role;
-    link.snapshot.takes_copies = role == LinkRole::kStandby && has_room_for_copies(link);
+    // The preferred link takes the copies of a direct path on the standby.
+    link.snapshot.takes_copies = role <= LinkRole::kStandby && has_room_for_copies(link);
   }
 }
 

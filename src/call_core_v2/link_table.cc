@@ -139,7 +139,7 @@ void LinkTable::update_ranking(TimePoint now) {
     context_.directory.set_link_queue_delay(snapshot.id, snapshot.backlog);
     if (snapshot.role == LinkRole::kPreferred) selection.preferred_link = snapshot.id;
     if (snapshot.role <= LinkRole::kStandby) selection.standby_link = snapshot.id;
-    selection.has_copy_standby |= snapshot.takes_copies;
+    selection.has_copy_standby |= snapshot.role == LinkRole::kStandby && snapshot.takes_copies;
     if (snapshot.uplink.is_fresh || snapshot.downlink.is_fresh)
       snapshot_expiry_time_ = now + kMaxSnapshotAge;
   }

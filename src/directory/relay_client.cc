@@ -173,14 +173,19 @@ void RelayClient::request_certificate(DeviceId peer, bool uses_gateways) {
   const HomeServers servers = context_.get_pool_map().get_home_servers(peer);
   const CertificateRequest request{peer, context_.get_identity().certificate.serial,
                                    kCertificatePaddingSize};
-  std::size_t first_index = certificate_request_count_++;
+  absl::InlinedVector<LinkId, 4> links;
   for (std::size_t link_index = 0; link_index < kMaxLinkCount; ++link_index) {
     const auto link = static_cast<LinkId>(link_index);
     const LinkReachability& reachability = get_reachability(link);
     if (reachability.bindings.empty()) continue;  // The link has no route to the pool.
-    if (is_gateway_link(link) && !uses_gateways) continue;
-    for (std::size_t count = 0; count < std::min(kCertificateServerCount, servers.size());
-         ++count) {
+    if (!is_gateway_link(link) || uses_gateways) links.push_back(link);
+  }
+  // Each link starts at another server, so two links reach two with one request each.
+  const std::size_t server_count =
+      (pool_.features & kHopFeature) != 0 && links.size() > 1 ? 1 : kCertificateServerCount;
+  std::size_t first_index = certificate_request_count_++;
+  for (const LinkId link : links) {
+    for (std::size_t count = 0; count < std::min(server_count, servers.size()); ++count) {
       send_message(link, servers[(first_index + count) % servers.size()],
                    TrafficClass::kRegistration, request);
     }

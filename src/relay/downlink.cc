@@ -58,6 +58,12 @@ bool needs_proof(const Binding& binding, const Downlink::Packet& packet, TimePoi
   return !is_deliverable(binding, packet, now) || binding.hop->has_report_timed_out(now);
 }
 
+/// Returns whether the handover of `packet` soon suspends `binding`, which has no media to report.
+bool is_handover_expiring(const Binding& binding, const Downlink::Packet& packet, TimePoint now) {
+  return !binding.hop->has_unanswered_media() && get_unanswered_time(binding, packet) != kNever &&
+         binding.hop->is_answer_due(get_suspension_time(binding, packet, now), now);
+}
+
 std::uint64_t read_last_bytes(ByteView packet) {
   const std::size_t size = std::min(packet.size(), sizeof(std::uint64_t));
   return ByteReader(packet.last(size)).read<std::uint64_t>(size);
@@ -144,9 +150,10 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
     if (is_proof_needed) request_proof(*binding, context);
   }
   // The report for the standby's last packets may still be in flight.
-  if (selection.idle_standby != nullptr &&
-      !is_deliverable(*selection.idle_standby, packet, now - kProofRequestInterval)) {
-    request_proof(*selection.idle_standby, context);
+  if (const Binding* standby = selection.idle_standby;
+      standby != nullptr && (is_handover_expiring(*standby, packet, now) ||
+                             !is_deliverable(*standby, packet, now - kProofRequestInterval))) {
+    request_proof(*standby, context);
   }
   return has_link;
 }
@@ -211,11 +218,8 @@ void Downlink::handle_probe(const Packet& probe, const Context& context) {
   const TimePoint now = context.now;
   input_time_ = now;
   for (const Binding* binding : select_links(probe, context).selected) {
-    // The listener reports this relay's own media, but only a proof can answer a handover.
-    const bool is_answer_due =
-        !binding->hop->has_unanswered_media() && get_unanswered_time(*binding, probe) != kNever &&
-        binding->hop->is_answer_due(get_suspension_time(*binding, probe, now), now);
-    if (is_answer_due || needs_proof(*binding, probe, now)) request_proof(*binding, context);
+    if (is_handover_expiring(*binding, probe, now) || needs_proof(*binding, probe, now))
+      request_proof(*binding, context);
   }
 }
 

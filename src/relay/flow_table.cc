@@ -70,7 +70,7 @@ RelayFlow::Transit RelayFlow::get_least_transit() const {
 bool RelayFlow::needs_report(const std::optional<DownlinkStatus>& status, TimePoint now) const {
   return now - report_time_ >= kMinReportInterval &&
          (subtract_ticks(get_least_transit(), reported_transit_) > kReportedTransitRise ||
-          (status && status->level < reported_level_));
+          (status && reported_level_ - status->level >= kMinReportedLevelDecrease));
 }
 
 std::optional<AddressDigest> RelayFlow::poll_source_digest(const SocketAddress& source) {

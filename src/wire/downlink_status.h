@@ -13,6 +13,9 @@ namespace roamlink {
 /// Bit i stands for LinkId i.
 using LinkMask = std::uint16_t;
 
+/// A smaller decrease of a level saves a stream less than the report that it would cause.
+inline constexpr float kMinReportedLevelDecrease = 0.03F;
+
 /// What a listener says of the downlink of its preferred link.
 struct DownlinkStatus {
   float level = 0;         ///< From -0.25 to 1, in steps of 0.005 on the wire.

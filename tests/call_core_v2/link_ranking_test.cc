@@ -45,7 +45,7 @@ TEST_F(LinkRankingTest, AssignsRolesByCost) {
   std::vector<LinkRole> roles;
   for (const RankedLink& link : ranked_) {
     roles.push_back(link.snapshot.role);
-    EXPECT_EQ(link.snapshot.takes_copies, link.snapshot.role == LinkRole::kStandby);
+    EXPECT_EQ(link.snapshot.takes_copies, link.snapshot.role <= LinkRole::kStandby);
   }
   EXPECT_THAT(roles, ElementsAre(LinkRole::kPreferred, LinkRole::kStandby, LinkRole::kOther,
                                  LinkRole::kLastResort));
@@ -85,13 +85,22 @@ TEST_F(LinkRankingTest, StandbyTakesNoCopiesThatWouldCostCapacityOrMoney) {
   const RankedLink standby = add_link(90ms);
   EXPECT_TRUE(has_copy_standby());
 
-  for (bool* flag :
-       {&links_[1].is_metered, &links_[1].is_dependent, &links_[1].snapshot.uplink.is_congested,
-        &links_[1].snapshot.downlink.is_congested}) {
+  for (bool* flag : {&links_[1].is_metered, &links_[1].is_dependent}) {
     *flag = true;
     EXPECT_FALSE(has_copy_standby());
     links_[1] = standby;
   }
+  links_[1].snapshot.backlog = 11ms;
+  EXPECT_FALSE(has_copy_standby());
+}
+
+TEST_F(LinkRankingTest, StandbyKeepsItsCopiesThroughAShortQueue) {
+  add_link(20ms);
+  LinkSnapshot& standby = add_link(90ms).snapshot;
+  standby.uplink.is_congested = standby.downlink.is_congested = true;
+  standby.backlog = 10ms;
+
+  EXPECT_TRUE(has_copy_standby());
 }
 
 TEST_F(LinkRankingTest, ThrottledLinkIsMeasuredByCopiesWhileItsFallbackIsPreferred) {

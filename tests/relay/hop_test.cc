@@ -309,6 +309,22 @@ TEST_F(HopTest, AProbeCausesAProofOnlyIfNoReportWillAnswer) {
   EXPECT_THAT(send_packet({}).proof_requests, ElementsAre(kWifi));
 }
 
+TEST_F(HopTest, AnIdleStandbyIsProvenBeforeAHandoverSuspendsIt) {
+  confirm_links();
+  flow_.handover = {.unanswered_age = 20ms};
+  HopOutput output;
+  const TimePoint start_time = now_;
+  while (output.proof_requests.empty() && now_ - start_time < 500ms) {
+    output = send_voice();
+    ASSERT_THAT(output.links, ElementsAre(kWifi));
+    flow_.handover.reset();
+    report_link(kWifi);
+  }
+
+  EXPECT_THAT(output.proof_requests, ElementsAre(kCellular));
+  EXPECT_LT(now_ - start_time, HopLink::kUnansweredTimeout);
+}
+
 TEST_F(HopTest, AnOvertakenHandoverDoesNotReplaceANewerOne) {
   now_ += 1s;
   flow_.handover = {.unanswered_age = 4ms};
