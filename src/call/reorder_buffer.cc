@@ -70,6 +70,7 @@ ReceptionReport ReorderBuffer::make_report(CallNumber call) const {
 }
 
 bool ReorderBuffer::release_frames(TimePoint now) {
+  if (now < min_release_time_) return false;
   const std::int64_t previous_limit = release_limit_;
   for (const StoredFrame& frame : frames_) {
     if ((frame.sequence == release_limit_ && !frame.is_fallback) ||

@@ -44,6 +44,8 @@ class ReorderBuffer {
   [[nodiscard]] std::optional<ReceivedFrame> take_frame(FramePayload& storage, TimePoint now);
   /// Makes every stored frame expire `reduction` earlier.
   void shorten_deadline(Duration reduction);
+  /// Releases no frame before `time`. `get_next_timeout` does not include that.
+  void set_min_release_time(TimePoint time) { min_release_time_ = time; }
   /// Drops every stored frame.
   void drop_frames() { frames_.clear(); }
   [[nodiscard]] ReceptionReport make_report(CallNumber call) const;
@@ -70,6 +72,7 @@ class ReorderBuffer {
   std::int64_t newest_original_sequence_ = -1;  ///< Ignores fallbacks.
   TimePoint poll_time_ = kDistantPast;          ///< Of the last call of `take_frame`.
   Duration poll_interval_{};                    ///< The longest recent time between two such calls.
+  TimePoint min_release_time_ = kDistantPast;
   std::uint32_t on_time_count_ = 0;
 };
 

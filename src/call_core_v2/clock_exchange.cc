@@ -14,9 +14,6 @@ constexpr std::uint8_t kReportCopyCount = 2;
 constexpr ChallengeToken kHandshakeToken{0};
 // A longer round trip may be that of a repeated response, or of a retransmitted frame.
 constexpr Duration kMaxHandshakeQueueDelay = 30ms;
-// No route with a longer RTT meets the default deadline. A full queue gives such an RTT too, and
-// repeats it as a base delay does.
-constexpr Duration kMaxServerRtt = kUsualRtt + 2 * kDelayJitter;
 
 /// Returns a value that is equal for packets that came over the same links, or over the same relay
 /// and local link. A frame packet names no link of its sender, and must share the route of the
@@ -25,6 +22,14 @@ std::uint64_t identify_route(const IncomingPacket& packet, const RealtimePayload
   const std::uint64_t relay = packet.relay ? std::uint64_t{to_underlying(*packet.relay)} + 1 : 0;
   const std::uint64_t sender_link = packet.relay ? 0 : to_underlying(payload.sender_link);
   return relay << 16 | sender_link << 8 | to_underlying(packet.link);
+}
+
+/// Returns the least delay through a relay from any link of `peer` to `local`, which may be null.
+Duration get_min_relayed_delay(const CandidateSet& peer, const LocalLink* local) {
+  Duration delay = local == nullptr ? Duration{} : local->candidates.pool_delay;
+  if (!peer.links.empty())
+    delay += std::ranges::min_element(peer.links, {}, &LinkCandidates::pool_delay)->pool_delay;
+  return delay;
 }
 
 RelayBinding get_binding(const LinkCandidates& link, ServerId server) {
@@ -58,7 +63,7 @@ ClockExchange::ClockExchange(const CoreContext& context, DeviceId peer, const Pa
     : context_(context),
       paths_(paths),
       peer_(peer),
-      clock_(context.directory.get_clock(), handshake.paths.send_time, kMaxServerRtt),
+      clock_(context.directory.get_clock(), handshake.paths.send_time, /*is_strict=*/true),
       is_responder_(handshake.is_responder),
       has_direct_response_(handshake.has_direct_response),
       response_time_(is_responder_ ? handshake.paths.send_time
@@ -77,9 +82,13 @@ std::optional<PeerTime> ClockExchange::handle_payload(const IncomingPacket& pack
     clock_.handle_peer_discontinuity();
   }
   if (packet.content.packet_number + 1 < peer_epoch_) return std::nullopt;
+  const Duration min_delay = packet.relay
+                                 ? get_min_relayed_delay(paths_.get_peer_candidates(),
+                                                         context_.links.find_link(packet.link))
+                                 : Duration{};
   const PeerTime send_time =
       clock_.record_inbound(payload.timestamp, context_.input_clock.get_arrival_time(now),
-                            identify_route(packet, payload));
+                            identify_route(packet, payload), min_delay);
   if (!payload.clock_report.empty()) clock_.record_report(payload.clock_report);
   if (payload.requests_clock_report)
     due_report_count_ = std::max<std::uint8_t>(due_report_count_, 1);

@@ -30,6 +30,13 @@ constexpr Duration kMinPackingReportInterval = 200ms;
 constexpr Duration kMappingCheckDelay = 60ms;
 // Between two challenges of a clock without bounds, while frames arrive.
 constexpr Duration kMinClockCheckInterval = 60ms;
+// A clock may step unnoticed while no packet arrives for this long.
+constexpr Duration kMinUncheckedGap = 500ms;
+// The backlog that ends an outage arrives within this time. Its oldest packet comes first, and only
+// the newest shows whether the clock has stepped.
+constexpr Duration kBacklogDuration = 12ms;
+// Drift lowers the offset by less between two packets.
+constexpr Duration kMaxIgnoredDecrease = 1ms;
 // A deadline margin that exceeds the usual one by less is not worth its bytes.
 constexpr Duration kMinReportedMarginExcess = 3ms;
 
@@ -73,6 +80,7 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
   timing.expiry_time =
       timing.submit_time + call->entry.options.deadline - clock_.get_deadline_margin();
   timing.hold_time = timing.expiry_time - kReleaseLead;
+  call->reorder_buffer.set_min_release_time(backlog_end_time_);
   const ReorderBuffer::Outcome outcome =
       call->reorder_buffer.insert_frame(frame, payload.has_full_sequences, timing, now);
   if (outcome == ReorderBuffer::Outcome::kBehind) return nullptr;
@@ -121,11 +129,23 @@ void FrameReceiver::expect_next_packet(const CallState& call, const RealtimePayl
       packing_delay + (is_frame_relayed_ ? kRelayedOverdueMargin : kDirectOverdueMargin));
 }
 
+void FrameReceiver::shorten_deadlines() {
+  const TimePoint origin = clock_.to_local_time({}) - clock_.get_deadline_margin();
+  const Duration decrease = std::exchange(expiry_origin_, origin) - origin;
+  if (decrease <= kMaxIgnoredDecrease) return;
+  for (CallState& call : calls_.get_calls()) call.reorder_buffer.shorten_deadline(decrease);
+}
+
 void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimePayload& payload,
                                    PeerTime send_time, std::optional<PathId> reverse_path,
                                    TimePoint now) {
   record_number(packet.content.packet_number, packet.link);
+  shorten_deadlines();
+  if (now - std::exchange(packet_time_, now) > kMinUncheckedGap) gap_end_time_ = now;
   if (payload.frames.empty()) return;
+  if (payload.frames.front().has_no_predecessor) gap_end_time_ = kDistantPast;
+  backlog_end_time_ =
+      now < gap_end_time_ + kBacklogDuration ? gap_end_time_ + kBacklogDuration : kDistantPast;
   const CallState* newest_call = nullptr;
   const LinkSnapshot* link = links_.find_snapshot(packet.link);
   const Duration link_lead =
@@ -240,7 +260,9 @@ void FrameReceiver::report_overdue_frame(TimePoint now) {
 }
 
 void FrameReceiver::advance(TimePoint now) {
+  if (now >= backlog_end_time_) backlog_end_time_ = kDistantPast;
   for (CallState& call : calls_.get_calls()) {
+    call.reorder_buffer.set_min_release_time(backlog_end_time_);
     if (call.reorder_buffer.release_frames(now) && !std::exchange(call.has_frame_event, true))
       events_.emplace_back(FrameReadyEvent{call.id});
   }
@@ -274,6 +296,7 @@ std::optional<PathId> FrameReceiver::find_feedback_path(TimePoint now) const {
 
 TimePoint FrameReceiver::get_next_timeout() const {
   TimePoint timeout = std::min({state_timeout_, feedback_time_, mapping_time_});
+  if (backlog_end_time_ != kDistantPast) return std::min(timeout, backlog_end_time_);
   for (const CallState& call : calls_.get_calls())
     timeout = std::min(timeout, call.reorder_buffer.get_next_timeout());
   return timeout;

@@ -56,6 +56,8 @@ class FrameReceiver {
   /// Returns nothing for the control path.
   [[nodiscard]] std::optional<PathId> find_feedback_path(TimePoint now) const;
   void mark_feedback(std::optional<PathId> path, TimePoint now);
+  /// Applies a decrease of the clock's offset to the frames that are stored.
+  void shorten_deadlines();
   void count_late_packets(TimePoint now);
   void report_overdue_frame(TimePoint now);
 
@@ -81,6 +83,10 @@ class FrameReceiver {
   std::optional<PathId> direct_path_;         ///< Back to the source of unreported direct frames.
   absl::InlinedVector<Arrival, 1> arrivals_;  ///< The newest packets with frames, oldest first.
   Duration min_slack_ = Duration::max();      ///< Since the last feedback.
+  TimePoint expiry_origin_ = kDistantPast;    ///< The origin of the peer's clock, less the margin.
+  TimePoint packet_time_ = kNever;
+  TimePoint gap_end_time_ = kDistantPast;
+  TimePoint backlog_end_time_ = kDistantPast;  ///< Until then, frames wait.
   TimePoint frame_time_ = kDistantPast;
   TimePoint state_timeout_ = kNever;
   TimePoint feedback_time_ = kNever;

@@ -307,11 +307,15 @@ std::optional<std::uint64_t> PacketBuilder::send_transfer_packet(PathId path, Pa
   if (has_media) {
     const bool requests_report = snapshot->kind == PathKind::kRelayed &&
                                  paths_.needs_report(path, /*is_primary=*/false, now);
+    // The relay's own RTT may be that of a queue, which earns no longer limit.
+    const LinkCandidates* remote = paths_.get_peer_candidates().find_link(file_link);
+    const Duration base_delay =
+        std::max(snapshot->base_delay, remote == nullptr ? Duration{} : remote->pool_delay);
     send_media(*snapshot,
                {.packet = packet,
                 .traffic_class = TrafficClass::kFile,
                 .priority = Priority::kFile,
-                .options = {.allows_long_timeout = true},
+                .options = {.allows_long_timeout = 2 * base_delay > kMaxVoiceRtt},
                 .fields = {.requests_report = requests_report},
                 .file_link = file_link},
                now);

@@ -361,8 +361,9 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const bool is_deferred = primary != nullptr && demand_.activity == Activity::kTalking &&
                            !primary->is_relayed() && primary->state == PathState::kUsable &&
                            metrics_.may_send_media(*primary, now);
+  const TimePoint known_time = is_deferred ? flow.get_echo_time() : flow.get_handover_time();
   const std::optional<Handover> handover = ledger_.make_handover(
-      path->get_relay(), is_deferred ? flow.get_echo_time() : flow.get_handover_time(),
+      path->get_relay(), flow.may_be_forgotten(now) ? kDistantPast : known_time,
       now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
   if (handover && path->state == PathState::kUnvalidated)
     path->traffic->proof_end_time = now + metrics_.get_listener_timeout(*path);

@@ -74,6 +74,10 @@ std::optional<ServerId> RelayFlow::find_unanswered_fan_out_relay() const {
   return request == packets_.end() ? std::nullopt : request->packet.fan_out_relay;
 }
 
+bool RelayFlow::may_be_forgotten(TimePoint now) const {
+  return now - echo_time_ >= kShortFormDuration;
+}
+
 std::optional<FlowId> RelayFlow::find_id(const FlowOptions& options, TimePoint now) const {
   const bool is_current = now - report_time_ < kShortFormDuration && options == answered_options_;
   return is_current ? id_ : std::nullopt;

@@ -54,6 +54,9 @@ class RelayFlow {
   [[nodiscard]] TimePoint get_handover_time() const { return handover_time_; }
   /// Returns the send time of the newest answered packet.
   [[nodiscard]] TimePoint get_echo_time() const { return echo_time_; }
+  /// Returns whether the relay may forget the flow, and its handover, before a packet of `now`
+  /// arrives.
+  [[nodiscard]] bool may_be_forgotten(TimePoint now) const;
   /// Returns when the oldest request was sent that no report has followed, or `kNever`.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   /// Returns the `fan_out_relay` of that request.

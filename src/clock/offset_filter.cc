@@ -122,14 +122,15 @@ void OffsetFilter::Route::update_max_base_delay(const RouteBaseline& baseline) {
 }
 
 void OffsetFilter::Route::update_sustained_delay(const OffsetRange& trip_bounds,
-                                                 const OffsetRange& likely, TimePoint now) {
+                                                 const OffsetRange& likely,
+                                                 Duration max_slowdown_width, TimePoint now) {
   const Duration min_delay =
       std::min(likely.lower - trip_bounds.lower, trip_bounds.upper - likely.upper);
   const Duration max_delay =
       std::min({likely.upper - trip_bounds.lower, trip_bounds.upper - likely.lower,
                 trip_bounds.get_width() / 2});
   if (max_delay + kDelayJitter < sustained_delay) sustained_delay = std::max(min_delay, Duration{});
-  if (min_delay <= get_base_delay() + kDelayJitter) {
+  if (min_delay <= get_base_delay() + kDelayJitter || likely.get_width() > max_slowdown_width) {
     slowdown_time = kNever;
     return;
   }
@@ -214,7 +215,8 @@ OffsetFilter::Result OffsetFilter::add_round_trip(const OffsetRange& bounds,
                              baseline.max_base_delay != Duration::max() &&
                              baseline.max_base_delay > route.min_rtt / 2 + 2 * kAsymmetryMargin;
   usual_delay_ = std::min(usual_delay_, std::max(baseline.max_base_delay, kUsualLinkDelay));
-  if (estimate_ && !route.is_mixed) route.update_sustained_delay(bounds, estimate_->likely, now);
+  if (estimate_ && !route.is_mixed)
+    route.update_sustained_delay(bounds, estimate_->likely, max_slowdown_width_, now);
   route.update_held_lower(bounds,
                           estimate_ ? std::optional(estimate_->likely.lower) : std::nullopt);
   route.bounds = route.bounds.value_or(bounds).narrow_to(bounds);

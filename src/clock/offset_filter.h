@@ -66,9 +66,12 @@ class OffsetFilter {
   };
 
   /// A base delay above `usual_delay`, or above the lowest `max_base_delay`, does not count until
-  /// its RTT recurs or a faster route confirms it. Up to `max_doubt` of it must also last.
-  OffsetFilter(Duration usual_delay, Duration max_doubt)
-      : usual_delay_(usual_delay), max_doubt_(max_doubt) {}
+  /// its RTT recurs or a faster route confirms it. Up to `max_doubt` of it must also last. A base
+  /// delay rises only while the likely range is at most `max_slowdown_width` wide: within a wider
+  /// one, a lasting queue that drains in one direction would move the offset.
+  OffsetFilter(Duration usual_delay, Duration max_doubt,
+               Duration max_slowdown_width = Duration::max())
+      : usual_delay_(usual_delay), max_doubt_(max_doubt), max_slowdown_width_(max_slowdown_width) {}
 
   /// The width of `bounds` is the RTT, and its upper bound comes from a packet over
   /// `inbound_route`.
@@ -148,7 +151,7 @@ class OffsetFilter {
     void update_max_base_delay(const RouteBaseline& baseline);
     /// `likely` is the filter's range before the round trip.
     void update_sustained_delay(const OffsetRange& trip_bounds, const OffsetRange& likely,
-                                TimePoint now);
+                                Duration max_slowdown_width, TimePoint now);
   };
 
   /// Returns whether the deciding route has had the same RTT and offset twice.
@@ -171,6 +174,7 @@ class OffsetFilter {
   DriftRange drift_;
   Duration usual_delay_;
   Duration max_doubt_;
+  Duration max_slowdown_width_;
 };
 
 }  // namespace roamlink

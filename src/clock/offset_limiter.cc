@@ -37,6 +37,14 @@ void OffsetLimiter::check_fastest_packet(Duration expiry_offset) {
     suspicion_ = Suspicion{.start_time = route.packet_time};
 }
 
+void OffsetLimiter::check_packet_age(Duration age, Duration min_delay) {
+  assert(!routes_.empty());
+  const Route& route = routes_.front();
+  if (age + kDelayJitter <
+      std::min({min_delay, route.base_delay.value_or(min_delay), kMaxSuspiciousAge}))
+    suspicion_ = Suspicion{.start_time = route.packet_time};
+}
+
 void OffsetLimiter::add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline) {
   assert(!routes_.empty());
   Route& route = routes_.front();
@@ -71,8 +79,13 @@ void OffsetLimiter::discard_bounds() {
 
 Duration OffsetLimiter::limit_offset(Duration expiry_offset, bool follows_step) {
   const Duration offset = apply_route_limit(expiry_offset, follows_step || suspicion_);
+  if (is_strict_ && !suspicion_ && routes_.front().base_delay &&
+      offset + kAsymmetryMargin + kDelayJitter < expiry_offset) {
+    suspicion_ = Suspicion{routes_.front().packet_time, offset};
+  }
   if (!suspicion_ || !suspicion_->max_offset) return offset;
-  if (*suspicion_->max_offset + kDelayJitter < offset) return *suspicion_->max_offset;
+  if (*suspicion_->max_offset + kDelayJitter < (is_strict_ ? expiry_offset : offset))
+    return std::min(offset, *suspicion_->max_offset);
   suspicion_.reset();
   return offset;
 }
@@ -95,7 +108,9 @@ Duration OffsetLimiter::apply_route_limit(Duration expiry_offset, bool is_in_dou
   if (!delay || !route.upper_bound) return expiry_offset;
   // Jitter and an overstated base delay explain a small difference, and a limit costs frames.
   const Duration age = *route.upper_bound - expiry_offset;
-  if (!is_in_doubt && age + kDelayJitter >= std::min(*delay, kMaxAssumedAge)) return expiry_offset;
+  const Duration base_age = std::min(*delay, kMaxAssumedAge);
+  if (!is_in_doubt && age + kDelayJitter >= base_age)
+    return is_strict_ ? std::min(expiry_offset, *route.upper_bound - base_age) : expiry_offset;
   const Duration min_age = std::min(*delay + std::min(*delay, kAsymmetryMargin), kMaxAssumedAge);
   return std::min(expiry_offset, *route.upper_bound - min_age);
 }

@@ -16,11 +16,17 @@ namespace roamlink {
 /// The limits only lower the offset and discard nothing, so a wrong one makes no frame late.
 class OffsetLimiter {
  public:
+  /// With `is_strict`, a limit applies to all routes until a round trip refutes it.
+  explicit OffsetLimiter(bool is_strict) : is_strict_(is_strict) {}
+
   /// Records that a packet over `route` gave the upper bound `bound`.
   void add_packet(std::uint64_t route, Duration bound, TimePoint now);
   /// Follows `add_packet` for a packet that was faster than all before it. Suspects a step if,
   /// under `expiry_offset`, it beat the base delay of every route.
   void check_fastest_packet(Duration expiry_offset);
+  /// Likewise, if the packet has an `age` below `min_delay`, the least that the links of its route
+  /// allow.
+  void check_packet_age(Duration age, Duration min_delay);
   /// Follows `add_packet` for an answer, and measures the base delay of its route.
   void add_round_trip(const OffsetRange& bounds, const RouteBaseline& baseline);
   /// Weighs a round trip against a suspected step. Its request left at `send_time`, over a route
@@ -58,6 +64,7 @@ class OffsetLimiter {
 
   absl::InlinedVector<Route, 2> routes_;  ///< That of the last packet is first.
   std::optional<Suspicion> suspicion_;
+  bool is_strict_;
 };
 
 }  // namespace roamlink

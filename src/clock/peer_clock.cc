@@ -19,6 +19,9 @@ constexpr Duration kReportInterval = 30s;
 constexpr Duration kMinReportInterval = 4s;
 // Exceeds the interval of a link's measurements, and that of a silent connection's round trips.
 constexpr Duration kQueueDirectionLifetime = 5s;
+// No route with a longer RTT meets the default deadline. A full queue gives such an RTT too, and
+// repeats it as a base delay does.
+constexpr Duration kMaxServerRtt = kUsualRtt + 2 * kDelayJitter;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -29,7 +32,8 @@ std::uint32_t PeerClock::make_timestamp(TimePoint now) {
       std::chrono::floor<TimestampTicks>(now.time_since_epoch()).count());
 }
 
-PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route) {
+PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route,
+                                   Duration min_delay) {
   const bool is_first = arrival_time_ == kDistantPast;
   const Duration previous_delay = is_first ? Duration{} : arrival_time_ - to_local_time(send_time_);
   const std::int64_t expected_ticks =
@@ -45,8 +49,10 @@ PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::
     filter_.set_initial_bounds({bound - std::max(now - handshake_time_, {}), bound}, now);
   } else if (is_bounded_) {
     // Jitter sets smaller records, and the margin covers a smaller step.
-    if (bound + kAsymmetryMargin < filter_.get_estimate(now)->proven.upper)
-      limiter_.check_fastest_packet(offset_ - max_error_);
+    const Duration lead = filter_.get_estimate(now)->proven.upper - bound;
+    if (lead > kAsymmetryMargin) limiter_.check_fastest_packet(offset_ - max_error_);
+    if (lead > kDelayJitter && min_delay > Duration{})
+      limiter_.check_packet_age(bound - (offset_ - max_error_), min_delay);
     const OffsetFilter::BoundResult result = filter_.add_upper_bound(bound, route, now);
     if (result != OffsetFilter::BoundResult::kConsistent) {
       is_unverified_ = true;
@@ -117,7 +123,7 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
   if (upper - lower <= filter_.get_estimate(arrival_time_)->proven.get_width() + 2 * kDelayJitter)
     outbound_detour_ = baseline.outbound_detour;
-  record_queue_direction(upper - lower, baseline);
+  record_queue_direction({lower, upper}, baseline);
   is_unverified_ = false;
   if (result.is_idle && !baseline.is_mixed) record_idle_trip({lower, upper}, result.is_recurring);
   update_offset();
@@ -153,13 +159,18 @@ RouteBaseline PeerClock::add_unmeasured_queue(Duration rtt, RouteBaseline baseli
   return baseline;
 }
 
-void PeerClock::record_queue_direction(Duration rtt, const RouteBaseline& baseline) {
+void PeerClock::record_queue_direction(const OffsetRange& bounds, const RouteBaseline& baseline) {
   if (baseline.max_inbound_excess > Duration{}) {
     idle_inbound_end_time_ = kDistantPast;
   } else if (baseline.max_outbound_excess > Duration{} && !baseline.is_mixed) {
-    const Duration delay = std::max(rtt - baseline.max_outbound_excess, {}) / 2;
+    const Duration delay = std::max(bounds.get_width() - baseline.max_outbound_excess, {}) / 2;
+    // An RTT passes through the reported one also while a queue moves to the inbound direction.
+    const bool has_inbound_queue =
+        is_strict_ &&
+        bounds.upper - filter_.get_estimate(arrival_time_)->proven.upper > kTolerance.upper;
     // Jitter alone can report a shorter queue, in either direction.
-    const bool is_explained = baseline.max_outbound_excess > 2 * kAsymmetryMargin &&
+    const bool is_explained = !has_inbound_queue &&
+                              baseline.max_outbound_excess > 2 * kAsymmetryMargin &&
                               std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
     if (is_explained) inbound_delay_ = baseline.max_base_delay;
     if (is_explained || arrival_time_ < idle_inbound_end_time_)
@@ -236,13 +247,18 @@ void PeerClock::update_common_offsets() {
   }
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
-  if (server_offset_ && server_offset_->proven.get_width() > max_server_rtt_) {
+  if (is_strict_ && server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt) {
     Duration& lower = server_offset_->likely.lower;
     lower = std::min(lower, server_offset_->proven.lower + 2 * kUsualLinkDelay);
   }
-  if (previous_offset && server_offset_ &&
-      !server_offset_->likely.overlaps(previous_offset->likely + change + kTolerance +
-                                       kTolerance)) {
+  if (!previous_offset || !server_offset_) return;
+  const OffsetEstimate expected = *previous_offset + change + kTolerance + kTolerance;
+  // Only a device that has discarded its bounds lowers a proven one. A queue may keep it from
+  // measuring the step.
+  const bool has_widened = is_strict_ && server_offset_->proven.lower < expected.proven.lower &&
+                           server_offset_->likely.lower < expected.likely.lower;
+  if (has_widened) needs_restart_ = is_unverified_ = true;
+  if (!server_offset_->likely.overlaps(expected.likely)) {
     // One device has noticed a step, and the other may have stepped too. Only a lower offset is
     // safe.
     distrusts_servers_ = server_offset_->likely.lower > previous_offset->likely.lower;
@@ -304,6 +320,8 @@ void PeerClock::update_offset() {
     limiter_.discard_bounds();
     return;
   }
+  if (is_strict_ && needs_restart_ && server_offset_)
+    max_error_ = std::max(max_error_, offset_ - server_offset_->likely.lower + kAsymmetryMargin);
   if (route_offset_) max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
   max_error_ = offset_ - limiter_.limit_offset(offset_ - max_error_, distrusts_servers_);
 }

@@ -29,18 +29,19 @@ class PeerClock {
  public:
   /// `device` must outlive the clock. `handshake_time` is when this device first sent its handshake
   /// message. The peer sent all its packets after that, which gives the first lower bound.
-  /// If the lowest RTTs of both devices to a common clock add up to more than `max_server_rtt`, at
-  /// most the delay of two usual links counts as their base delay.
-  PeerClock(DeviceClock& device, TimePoint handshake_time,
-            Duration max_server_rtt = Duration::max())
-      : device_(device), handshake_time_(handshake_time), max_server_rtt_(max_server_rtt) {}
+  /// `is_strict` adds the rules that docs/clock.md lists for the second call core. They lower the
+  /// offset in more cases of doubt.
+  PeerClock(DeviceClock& device, TimePoint handshake_time, bool is_strict = false)
+      : device_(device), handshake_time_(handshake_time), is_strict_(is_strict) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
-  /// `route` is equal for packets that came over the same links and relay.
-  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route = 0);
+  /// `route` is equal for packets that came over the same links and relay. `min_delay` is the least
+  /// delay of that route by other measurements, or 0.
+  PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route = 0,
+                          Duration min_delay = {});
   /// Follows `record_inbound` for the packet that carried `report`.
   void record_report(const ClockReport& report);
   /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
@@ -92,19 +93,19 @@ class PeerClock {
   /// the first relayed round trips show, which a direct path has room for.
   [[nodiscard]] RouteBaseline add_unmeasured_queue(Duration rtt, RouteBaseline baseline);
   /// Without a common clock, inbound packets give the offset if only the outbound direction has a
-  /// queue. Records whether the links' measurements and the round trip of `rtt` show that.
-  void record_queue_direction(Duration rtt, const RouteBaseline& baseline);
+  /// queue. Records whether the links' measurements and the round trip with `bounds` show that.
+  void record_queue_direction(const OffsetRange& bounds, const RouteBaseline& baseline);
   /// Records the offset of a round trip with `bounds` that took the lowest RTT of its route.
   void record_idle_trip(const OffsetRange& bounds, bool is_recurring);
   void update_offset();
 
   DeviceClock& device_;
   TimePoint handshake_time_;
-  Duration max_server_rtt_;
-  OffsetFilter filter_{
-      2 * kUsualLinkDelay,
-      kMaxDoubt};  ///< Of the local time minus the peer's, as are all offsets here.
-  OffsetLimiter limiter_;
+  bool is_strict_;
+  /// Of the local time minus the peer's, as are all offsets here.
+  OffsetFilter filter_{2 * kUsualLinkDelay, kMaxDoubt,
+                       is_strict_ ? 2 * kAsymmetryMargin : Duration::max()};
+  OffsetLimiter limiter_{is_strict_};
 
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;

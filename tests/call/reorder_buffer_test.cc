@@ -42,6 +42,15 @@ class ReorderBufferTest : public ::testing::Test {
   FramePayload storage;
 };
 
+TEST_F(ReorderBufferTest, ShorterDeadlineAppliesToFramesThatAwaitTheirRelease) {
+  buffer.set_min_release_time(TimePoint(92ms));
+  insert_frame(0, TimePoint(80ms));
+  insert_frame(1, TimePoint(80ms));
+  EXPECT_THAT(take_sequences(TimePoint(91ms)), IsEmpty());
+  buffer.shorten_deadline(20ms);
+  EXPECT_THAT(take_sequences(TimePoint(92ms)), ElementsAre(1));
+}
+
 TEST_F(ReorderBufferTest, HoldsFrameUntilPredecessorArrives) {
   insert_frame(1, TimePoint(50ms));
   EXPECT_THAT(take_sequences(TimePoint(50ms)), IsEmpty());

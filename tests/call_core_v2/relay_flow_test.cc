@@ -49,6 +49,15 @@ TEST(RelayFlowTest, ShortFormNeedsARecentReportForTheSameOptions) {
   EXPECT_FALSE(flow.find_id({}, kStart + 60ms));
 }
 
+TEST(RelayFlowTest, UnansweredPacketsDoNotKeepTheFlowAtTheRelay) {
+  RelayFlow flow(HopId{1});
+  flow.record_packet(kRequest, kStart);
+  ASSERT_TRUE(flow.handle_report(make_report(kStart, 1), kStart + 600ms));
+  flow.record_packet(kRequest, kStart + 900ms);
+  EXPECT_FALSE(flow.may_be_forgotten(kStart + 999ms));
+  EXPECT_TRUE(flow.may_be_forgotten(kStart + 1s));
+}
+
 TEST(RelayFlowTest, HandoverCountsOnceItsPacketIsAnswered) {
   RelayFlow flow(HopId{1});
   flow.record_packet({.has_media = true, .requests_report = true}, kStart);

@@ -7,16 +7,18 @@ namespace {
 
 /// A connection without servers to a peer whose clock has an offset.
 struct ClockPair {
+  bool is_strict = false;
   Duration offset = -12345678ms;
   TimePoint now{1000s};
   std::uint64_t inbound_route = 0;
   DeviceClock device;
-  PeerClock clock{device, now - 200ms};
+  Duration min_delay{};
+  PeerClock clock{device, now - 200ms, is_strict};
 
   PeerTime receive_packet(Duration delay) {
     return clock.record_inbound(
-        PeerClock::make_timestamp(now - delay + offset) % (1 << kTimestampBits), now,
-        inbound_route);
+        PeerClock::make_timestamp(now - delay + offset) % (1 << kTimestampBits), now, inbound_route,
+        min_delay);
   }
 
   /// Exchanges a challenge and its response. Returns how much older the response appears than it
@@ -246,6 +248,62 @@ TEST(PeerClockTest, ShortReportedQueueGivesNoDirectionToALongerOne) {
   pair.exchange_packets(
       61ms, 98ms, {.max_base_delay = 72ms, .may_be_shorter = false, .max_outbound_excess = 13ms});
   EXPECT_GE(pair.measure_max_age(98ms), 98ms);
+}
+
+TEST(StrictPeerClockTest, QueueThatMovesToTheInboundDirectionMakesNoFrameLate) {
+  ClockPair pair{.is_strict = true};
+  const RouteBaseline baseline{
+      .max_base_delay = 50ms, .may_be_shorter = false, .max_outbound_excess = 200ms};
+  pair.receive_packet(80ms);
+  pair.exchange_packets(234ms, 88ms, baseline);
+  pair.exchange_packets(196ms, 106ms, baseline);
+  EXPECT_GE(pair.measure_max_age(112ms), 112ms);
+}
+
+TEST(StrictPeerClockTest, LastingQueuesThatDrainInTurnMakeNoFrameLate) {
+  ClockPair pair{.is_strict = true};
+  const RouteBaseline slow{.route = 1, .max_base_delay = 165ms, .max_inbound_excess = 50ms};
+  const RouteBaseline fast{.route = 2, .max_base_delay = 46ms, .max_inbound_excess = 296ms};
+  pair.exchange_packets(46ms, 340ms, fast);
+  for (int round = 0; round < 25; ++round) {
+    pair.exchange_packets(340ms, 340ms, slow);
+    pair.exchange_packets(340ms, 340ms, fast);
+  }
+  for (Duration delay = 340ms; delay > 100ms; delay -= 20ms) {
+    pair.exchange_packets(46ms, delay, fast);
+    EXPECT_GE(pair.measure_max_age(delay), delay) << delay / 1ms;
+  }
+}
+
+TEST(StrictPeerClockTest, StepThatOneRouteShowsLimitsEveryRouteUntilARoundTrip) {
+  ClockPair pair{.is_strict = true};
+  pair.exchange_packets(40ms, 40ms, {.route = 1});
+  pair.exchange_packets(65ms, 65ms, {.route = 2});
+  pair.offset += 35ms;
+  pair.measure_max_age(65ms);
+  pair.inbound_route = 2;
+  EXPECT_GE(pair.measure_max_age(115ms), 115ms);
+  for (int round = 0; round < 3; ++round) pair.exchange_packets(40ms, 40ms, {.route = 1});
+  EXPECT_LE(pair.measure_max_age(40ms), 60ms);
+}
+
+TEST(StrictPeerClockTest, PacketThatBeatsTheLinksOfANewRouteNeedsARoundTrip) {
+  for (const Duration step : {0ms, 70ms}) {
+    ClockPair pair{.is_strict = true};
+    pair.exchange_packets(27ms, 27ms);
+    pair.offset += step;
+    pair.inbound_route = 7;
+    pair.min_delay = 65ms;
+    pair.receive_packet(85ms);
+    EXPECT_EQ(pair.clock.is_bounded(), step == 0ms);
+  }
+}
+
+TEST(StrictPeerClockTest, SmallStepOnALanMakesNoFrameLate) {
+  ClockPair pair{.is_strict = true};
+  pair.exchange_packets(8ms, 8ms);
+  pair.offset += 12ms;
+  EXPECT_GE(pair.measure_max_age(8ms), 8ms);
 }
 
 TEST(PeerClockTest, IgnoresAReportWhoseAgeIncludesAStep) {
