@@ -34,7 +34,7 @@ constexpr Duration kMinClockCheckInterval = 60ms;
 constexpr Duration kMinUncheckedGap = 500ms;
 // The backlog that ends an outage arrives within this time. Its oldest packet comes first, and only
 // the newest shows whether the clock has stepped.
-constexpr Duration kBacklogDuration = 12ms;
+constexpr Duration kBacklogDuration = 5ms;
 // Drift lowers the offset by less between two packets.
 constexpr Duration kMaxIgnoredDecrease = 1ms;
 // A deadline margin that exceeds the usual one by less is not worth its bytes.
