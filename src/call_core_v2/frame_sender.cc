@@ -114,7 +114,6 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   }
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
-  needs.has_recovered = now - recovery_time_ < kFailoverDuration;
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;
@@ -189,7 +188,7 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   if (plan_.needs_retransmission && path && next && next->link != path->link &&
       next->kind != PathKind::kLocal)
     failover_end_time_ = now + kFailoverDuration;
-  if (plan_.needs_retransmission) recovery_time_ = now;
+  if (plan_.needs_retransmission) move_time_ = now;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
   if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);

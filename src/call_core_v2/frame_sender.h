@@ -73,10 +73,9 @@ class FrameSender {
   PacketBuilder& builder_;
   std::vector<Stream> streams_;
   PathPlan plan_;
-  TimePoint send_time_ = kNever;            ///< Of the next incomplete packet.
-  TimePoint move_time_ = kDistantPast;      ///< When frames last left a direct path.
-  TimePoint queue_time_ = kDistantPast;     ///< See `StreamNeeds::has_met_queue`.
-  TimePoint recovery_time_ = kDistantPast;  ///< See `StreamNeeds::has_recovered`.
+  TimePoint send_time_ = kNever;         ///< Of the next incomplete packet.
+  TimePoint move_time_ = kDistantPast;   ///< See `StreamNeeds::has_moved`.
+  TimePoint queue_time_ = kDistantPast;  ///< See `StreamNeeds::has_met_queue`.
   TimePoint failover_end_time_ = kDistantPast;
   Duration expected_margin_{};
   Duration reported_margin_{};

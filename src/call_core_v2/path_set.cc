@@ -157,7 +157,8 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   } else {
     links_.get_monitor(path->link)
         .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
-                            answer->sent_count, answer->received_count, now);
+                            answer->sent_count, answer->received_count,
+                            context_.input_clock.get_arrival_time(now));
   }
   if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);

@@ -117,10 +117,11 @@ class PathSelection {
       if (answered != nullptr) return answered;
       if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
-    // A preference is no reason to leave a working path for one that may not work. After a
-    // recovery, the delays of the relayed paths may still be those to the listener's failed link.
-    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable &&
-        (best->state != PathState::kUsable || needs_.has_recovered) &&
+    // A preference is no reason to leave a working path for one that may not work. A move to a
+    // relay may also wait for a proof, and its delay may still be that to a link that has failed.
+    const bool is_risky =
+        best->state != PathState::kUsable || (needs_.has_moved && best->kind == PathKind::kRelayed);
+    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable && is_risky &&
         get_health(*current) == get_health(*best)) {
       return current;
     }

@@ -30,10 +30,9 @@ struct StreamNeeds {
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
   /// A crew's frames have recently met a queue that is longer than a burst of other packets.
   bool has_met_queue = false;
-  bool has_recovered = false;  ///< A recovery has just replaced the primary.
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
-  /// The frames have recently left a direct path, and a lower cost alone does not move them again.
+  /// The frames have recently left a direct or failed path, so a cost alone does not move them.
   bool has_moved = false;
   /// The listener has found frames late or nearly so, although they met no queue.
   bool has_late_frames = false;
