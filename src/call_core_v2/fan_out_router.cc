@@ -13,14 +13,17 @@ namespace {
 constexpr Duration kRouteMemory = 10s;
 // Assumed of a hop between servers until a report has crossed it.
 constexpr Duration kUnmeasuredHopDelay = 25ms;
-// The listener subtracts about this much from the deadline.
-constexpr Duration kListenerMargin = 16ms;
+// Assumed of the requests until a probe has followed them: 400 bytes at 128 kbit/s.
+constexpr Duration kUnmeasuredTransmissionDelay = 25ms;
+// Of the deadline, for the listener's margin and for jitter.
+constexpr Duration kDelayReserve = 25ms;
 // More than the servers of one site differ by.
 constexpr Duration kMaxSiteDelay = 8ms;
 // Behind a longer queue, a request per relay does more harm than a hop that may have failed.
 constexpr Duration kMaxHarmlessQueueDelay = 15ms;
-// A quarter of the time between two requests with pairs of frames, and the hop within a site.
-constexpr Duration kMinThinLinkDelay = 14ms;
+// A quarter of the time between two requests with pairs of frames.
+constexpr Duration kMinThinLinkDelay = 10ms;
+constexpr Duration kTrailingProbeInterval = 1s;
 // The copying relay gets this many times the probes of another home.
 constexpr int kCopyingRelayWeight = 4;
 
@@ -70,13 +73,14 @@ bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, const
   if ((entry != routes_.end() && has_failed(*entry)) ||
       count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1)
     return true;
-  // A request per relay would cause a queue on such a link, or lengthen one.
-  if (path.is_congested || is_link_thin(now)) return false;
+  if (is_link_thin()) return false;
   // A partition cuts many hops, and finding each would cost a timeout.
   if (!needs.has_many_listeners && std::ranges::any_of(routes_, has_failed)) return true;
+  // A request per relay may cause a queue on a contended link, so it needs more than a guess.
+  if (path.is_contended && (entry == routes_.end() || !entry->second.min_rtt.value)) return false;
   const Duration hop_delay =
       (get_base_rtt(route) - links_.get_base_rtt(link_, route.listener_relay)) / 2;
-  return path.base_delay + hop_delay + kListenerMargin > needs.deadline && !path.is_contended;
+  return hop_delay > kMaxSiteDelay && path.base_delay + hop_delay + kDelayReserve > needs.deadline;
 }
 
 ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs& needs,
@@ -89,36 +93,35 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs&
 }
 
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
-  if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt)
-    return *entry->second.min_rtt;
-  const auto is_hop = [](FanOutRoute each) { return each.first_relay != each.listener_relay; };
-  // Another route shows how long a request occupies the link, and what a hop adds.
+  if (const auto entry = routes_.find(route); entry != routes_.end() && entry->second.min_rtt.value)
+    return *entry->second.min_rtt.value;
+  const Duration rtt = links_.get_base_rtt(link_, route.first_relay) +
+                       transmission_.value.value_or(kUnmeasuredTransmissionDelay);
+  if (route.first_relay == route.listener_relay) return rtt;
+  // The longest hop so far shows how far apart the servers are.
   std::optional<Duration> max_excess;
   for (const auto& [other, state] : routes_) {
-    if (state.min_rtt && is_hop(other) == is_hop(route)) {
+    if (state.min_rtt.value && other.first_relay != other.listener_relay) {
       max_excess = std::max<std::optional<Duration>>(
-          max_excess, *state.min_rtt - links_.get_base_rtt(link_, other.first_relay));
+          max_excess, *state.min_rtt.value - links_.get_base_rtt(link_, other.first_relay));
     }
   }
-  return links_.get_base_rtt(link_, route.first_relay) +
-         max_excess.value_or((is_hop(route) ? 2 : 1) * kUnmeasuredHopDelay);
+  return max_excess ? links_.get_base_rtt(link_, route.first_relay) + *max_excess
+                    : rtt + 2 * kUnmeasuredHopDelay;
 }
 
-bool FanOutRouter::is_link_thin(TimePoint now) const {
-  // The least excess over the RTT of a probe has the shortest hop between servers, or none.
-  std::optional<Duration> min_excess;
-  for (const auto& [route, state] : routes_) {
-    if (!state.min_rtt || now - state.echo_time > kRouteMemory) continue;
-    const Duration excess = *state.min_rtt - links_.get_base_rtt(link_, route.first_relay);
-    min_excess = std::min(excess, min_excess.value_or(excess));
-  }
-  return min_excess >= kMinThinLinkDelay;
+bool FanOutRouter::is_link_thin() const { return transmission_.value >= kMinThinLinkDelay; }
+
+void FanOutRouter::RecentMinimum::add_sample(Duration sample, TimePoint now) {
+  if (sample > value && now - time < kRouteMemory) return;
+  value = sample;
+  time = now;
 }
 
 TimePoint FanOutRouter::get_overdue_time(FanOutRoute route, TimePoint send_time,
                                          TimePoint now) const {
   const TimePoint time = send_time + get_base_rtt(route) + links_.get_answer_delay(link_);
-  if (now < time || !is_link_thin(now)) return time;
+  if (now < time || !is_link_thin()) return time;
   TimePoint echo_time = kDistantPast;
   for (const auto& [other, state] : routes_) {
     if (other.first_relay == route.first_relay) echo_time = std::max(echo_time, state.echo_time);
@@ -140,10 +143,7 @@ void FanOutRouter::record_report(FanOutRoute route, TimePoint send_time, TimePoi
   state.timeout_time = kDistantPast;
   state.echo_time = std::max(state.echo_time, send_time);
   report_time_ = now;
-  const Duration rtt = context_.input_clock.get_arrival_time(now) - send_time;
-  if (rtt > state.min_rtt && now - state.min_rtt_time < kRouteMemory) return;
-  state.min_rtt = rtt;
-  state.min_rtt_time = now;
+  state.min_rtt.add_sample(context_.input_clock.get_arrival_time(now) - send_time, now);
 }
 
 void FanOutRouter::record_timeout(FanOutRoute route, TimePoint now) {
@@ -151,7 +151,8 @@ void FanOutRouter::record_timeout(FanOutRoute route, TimePoint now) {
   selection_time_ = kDistantPast;
 }
 
-void FanOutRouter::send_probe(bool is_primary, TimePoint now) {
+void FanOutRouter::send_probe(bool is_primary, bool follows_requests, TimePoint now) {
+  if (follows_requests != (now - trailing_probe_time_ >= kTrailingProbeInterval)) return;
   const LinkSnapshot* link = links_.find_snapshot(link_);
   const bool is_frequent =
       is_primary && link != nullptr && !link->uplink.is_congested && !link->downlink.is_congested;
@@ -161,6 +162,7 @@ void FanOutRouter::send_probe(bool is_primary, TimePoint now) {
                       now - probe_time_))
     return;
   probe_time_ = now;
+  if (follows_requests) trailing_probe_time_ = now;
   const auto get_wait = [&](const RelayBinding& binding) {
     const auto home = homes_.find(binding.server);
     const Duration wait =
@@ -189,13 +191,21 @@ void FanOutRouter::send_probe(bool is_primary, TimePoint now) {
                                                *key, buffer, now);
   links_.get_egress(link_).send_datagram({{link_, *address}, TrafficClass::kCheck, probe},
                                          Priority::kVoice, now);
-  home->second.flow.record_packet({.requests_report = true}, now);
+  home->second.flow.record_packet(
+      {.requests_report = true,
+       .fan_out_relay = follows_requests ? std::optional(relay) : std::nullopt},
+      now);
 }
 
 void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
   for (auto& [relay, home] : homes_) {
     if (home.flow.get_hop() != report.hop) continue;
-    if (const std::optional<RelayFlow::Answer> answer = home.flow.handle_report(report, now)) {
+    const std::optional<RelayFlow::Answer> answer = home.flow.handle_report(report, now);
+    if (answer && answer->fan_out_relay) {
+      transmission_.add_sample(context_.input_clock.get_arrival_time(now) - answer->send_time -
+                                   links_.get_base_rtt(link_, relay),
+                               now);
+    } else if (answer) {
       links_.get_monitor(link_).handle_flow_report(relay, report, /*has_voice=*/true,
                                                    answer->sent_count, answer->received_count, now);
     }

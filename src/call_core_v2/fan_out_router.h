@@ -48,18 +48,25 @@ class FanOutRouter final : public FlowObserver {
   [[nodiscard]] TimePoint get_overdue_time(FanOutRoute route, TimePoint send_time,
                                            TimePoint now) const;
   /// Returns whether a request occupies the link for so long that further ones would cause a queue.
-  [[nodiscard]] bool is_link_thin(TimePoint now) const;
+  [[nodiscard]] bool is_link_thin() const;
   void record_report(FanOutRoute route, TimePoint send_time, TimePoint now);
   void record_timeout(FanOutRoute route, TimePoint now);
 
   /// Probes one home, if a probe is due. `is_primary` is false if the link carries only copies.
-  void send_probe(bool is_primary, TimePoint now);
+  /// Call it before and after the requests of a flush. Most probes precede them, so that the time
+  /// for which they occupy the link is no queue, and a few follow them to measure that time.
+  void send_probe(bool is_primary, bool follows_requests, TimePoint now);
   void handle_flow_report(const FlowReport& report, TimePoint now) override;
 
  private:
+  struct RecentMinimum {
+    std::optional<Duration> value;
+    TimePoint time = kDistantPast;
+
+    void add_sample(Duration sample, TimePoint now);
+  };
   struct RouteState {
-    std::optional<Duration> min_rtt;
-    TimePoint min_rtt_time = kDistantPast;
+    RecentMinimum min_rtt;
     TimePoint echo_time = kDistantPast;     ///< The send time of the newest answered packet.
     TimePoint timeout_time = kDistantPast;  ///< Of the last timeout that no report has followed.
   };
@@ -86,6 +93,8 @@ class FanOutRouter final : public FlowObserver {
   std::optional<ServerId> copying_relay_;
   TimePoint selection_time_ = kDistantPast;
   TimePoint report_time_ = kDistantPast;  ///< Of the last report for a listener.
+  RecentMinimum transmission_;  ///< For how long the requests of one flush occupy the link.
+  TimePoint trailing_probe_time_ = kDistantPast;
   TimePoint probe_time_ = kDistantPast;
 };
 

@@ -242,7 +242,7 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
   if (needs.reported_slack)
     *needs.reported_slack -= std::max(primary.base_delay - reported_base_delay_, Duration{});
   needs.has_thin_link =
-      needs.prefers_fan_out && links_.get_group_sender().get_router(primary.link).is_link_thin(now);
+      needs.prefers_fan_out && links_.get_group_sender().get_router(primary.link).is_link_thin();
   const Encoding encoding = select_encoding(include_copy_delay(primary, now), needs, tuning_);
   PacketHistory& history = get_stream(call.id).history;
   // A talkspurt's first frame does not wait, unless single frames would start it with a queue.

@@ -108,10 +108,13 @@ void GroupSender::remove_link(LinkId link) {
 
 void GroupSender::flush_packets(TimePoint now) {
   std::ranges::stable_partition(requests_, &Request::has_primary);
-  // The probes go first, so that the time for which a request occupies the link is no queue.
-  for (const Request& request : requests_)
-    get_router(request.link).send_probe(request.has_primary, now);
+  const auto send_probes = [&](bool follows_requests) {
+    for (const Request& request : requests_)
+      get_router(request.link).send_probe(request.has_primary, follows_requests, now);
+  };
+  send_probes(/*follows_requests=*/false);
   for (const Request& request : requests_) send_request(request);
+  send_probes(/*follows_requests=*/true);
   requests_.clear();
   bodies_.clear();
 }
