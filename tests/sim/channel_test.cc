@@ -103,11 +103,11 @@ TEST(ChannelTest, ContendedLinkAvoidsAHopThatMakesFramesLate) {
   for (int server = 0; server < 3; ++server) {
     // The new NAT mappings make the links contended.
     const TestRun run = run_channel(
-        9, {"pool={server_count=6, server_delays_ms=[1, 1, 1, 16, 16, 16]}",
-            make_link(25, "symmetric"), kUseAccessLink,
-            make_fault("move", "nat_rebind", "start_s=7"),
-            fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=11}}", server)});
-    EXPECT_GE(get_on_time_ratio(run), 0.98) << server;
+        9,
+        {"pool={server_count=6, server_delays_ms=[1, 1, 1, 16, 16, 16]}",
+         make_link(25, "symmetric"), kUseAccessLink, make_fault("move", "nat_rebind", "start_s=7"),
+         fmt::format("faults.crash={{type='server_crash', indexes=[{}], start_s=11}}", server)});
+    EXPECT_LE(std::ranges::max(list_values(run.summary, "audio_gap_any_class_ms")), 300) << server;
   }
 }
 
@@ -115,8 +115,8 @@ TEST(ChannelTest, SmallGroupLosesLittleWhenEveryServerIsCutOff) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     Overrides overrides{"pool.server_count=9", make_link(25, "symmetric"), kUseAccessLink};
     for (int server = 0; server < 9; ++server) {
-      overrides.push_back(fmt::format(
-          "faults.split{0}={{type='partition', indexes=[{0}], start_s=11}}", server));
+      overrides.push_back(
+          fmt::format("faults.split{0}={{type='partition', indexes=[{0}], start_s=11}}", server));
     }
     EXPECT_GE(get_on_time_ratio(run_channel(3, overrides, seed)), 0.98) << seed;
   }
