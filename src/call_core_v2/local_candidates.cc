@@ -5,6 +5,20 @@
 #include "call_core/link_description.h"
 
 namespace roamlink::v2 {
+namespace {
+
+/// Returns `link` without its port mapping if the servers observe another public IP address. A
+/// router does not announce that its address has changed.
+LocalLink remove_stale_mapping(LocalLink link, const LinkReachability& reachability) {
+  std::optional<SocketAddress>& mapped = link.config.mapped_address;
+  for (const SocketAddress& observed : reachability.reflexive_addresses) {
+    if (mapped && mapped->get_family() == observed.get_family() && !mapped->has_same_ip(observed))
+      mapped.reset();
+  }
+  return link;
+}
+
+}  // namespace
 
 CandidateChange LocalCandidates::update_set(LinkTable& links, const DirectoryClient& directory,
                                             TimePoint now) {
@@ -22,7 +36,8 @@ CandidateChange LocalCandidates::update_set(LinkTable& links, const DirectoryCli
   for (const LocalLink* link : links.get_links()) {
     const LinkId id = link->get_id();
     const LinkReachability& reachability = directory.get_reachability(id);
-    LinkCandidates candidates = describe_link(*link, reachability, is_down(link));
+    LinkCandidates candidates =
+        describe_link(remove_stale_mapping(*link, reachability), reachability, is_down(link));
     change = std::max(change, classify_change(link->candidates, candidates));
     rebind_time_ = std::max(rebind_time_, reachability.rebind_time);
     if (link->is_silent() && !candidates.is_silent) links.find_link(id)->return_time = now;

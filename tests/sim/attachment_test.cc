@@ -53,6 +53,17 @@ TEST_F(AttachmentTest, ServerThatHasJustDiedDoesNotDelayTheSetup) {
   }
 }
 
+TEST_F(AttachmentTest, PortMappingOfAFormerPublicAddressIsNotAnnounced) {
+  // The relays are too far for the deadline, and only the caller's challenges can pass both NATs.
+  const TestRun run(
+      {kOnlyLte, kSymmetricNat, "pool.core_delay_ms=50", "calls.pair.to='guest'",
+       "links.mapped={kind='wifi', delay_ms=5, nat.full_cone=1, has_port_mapping=true}",
+       "populations.phone.count=1", "populations.guest={links=['mapped']}",
+       "faults.router={type='nat_rebind', population='guest', start_s=10}"});
+
+  EXPECT_EQ(count_lost_frames(run, 0, 13s), 0U);
+}
+
 TEST_F(AttachmentTest, ListenerWhoseWifiHoldsPacketsHearsEveryFrameOverLte) {
   for (const int hold_ms : {100, 300}) {
     for (const std::string nat : {"{port_restricted=1}", "{port_restricted=0, symmetric=1}"}) {
