@@ -237,8 +237,7 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
     waiting.push_back(&frame);
   }
   if (waiting.empty()) return;
-  // The bytes that late frames save are worth their loss only if other calls can use them.
-  if (primary.queue_delay > kMinQueueDelay && links_.is_in_crew()) queue_time_ = now;
+  if (primary.queue_delay > kMinQueueDelay) queue_time_ = now;
   StreamNeeds needs = get_call_needs(call, waiting.back()->payload.size(), now);
   // The report may be of a faster path, as that of a copy.
   if (needs.reported_slack)

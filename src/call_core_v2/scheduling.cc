@@ -112,7 +112,10 @@ class PathSelection {
     if (suspect_time != kNever && !has_answered(*current, suspect_time)) {
       // The link, the relay or the listener may have failed, and only an answer tells which.
       const PathSnapshot* answered = find_best([&](const PathSnapshot& path) {
-        return has_answered(path, suspect_time) && get_health(path) != Health::kUnshared;
+        const bool is_futile = current->state == PathState::kSuspect &&
+                               path.base_delay > std::max(needs_.deadline, current->base_delay);
+        return has_answered(path, suspect_time) && get_health(path) != Health::kUnshared &&
+               !is_futile;
       });
       if (answered != nullptr) return answered;
       if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;

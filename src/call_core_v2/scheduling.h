@@ -28,7 +28,7 @@ struct StreamNeeds {
   std::optional<Duration> reported_slack;
   bool is_emergency = false;
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
-  /// A crew's frames have recently met a queue that is longer than a burst of other packets.
+  /// The frames have recently met a queue that is longer than a burst of other packets.
   bool has_met_queue = false;
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
