@@ -56,8 +56,12 @@ void OffsetLimiter::add_round_trip(const OffsetRange& bounds, const RouteBaselin
   if (baseline.is_mixed) return;
   // A first round trip in a queue must not make the packets before it seem too fast.
   if (!route.base_delay || !route.upper_bound) route.upper_bound = bounds.upper;
-  route.base_delay = std::min({route.base_delay.value_or(Duration::max()), baseline.max_base_delay,
-                               bounds.get_width() / 2});
+  Duration rtt = bounds.get_width();
+  // Only the first, because a step looks like a queue to the links too.
+  if (is_strict_ && !route.base_delay && baseline.may_be_shorter)
+    rtt = std::max(rtt - baseline.max_outbound_excess, {});
+  route.base_delay =
+      std::min({route.base_delay.value_or(Duration::max()), baseline.max_base_delay, rtt / 2});
   // An earlier packet that beats this round trip's lower bound took a route that has changed.
   route.upper_bound = std::max(*route.upper_bound, bounds.lower + 2 * *route.base_delay);
 }

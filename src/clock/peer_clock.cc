@@ -119,6 +119,8 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
       round_trip_count_ < kInitialRoundTripCount) {
     ++round_trip_count_;
   }
+  if (is_strict_ && server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt)
+    update_common_offsets();
   is_bounded_ = true;
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
   if (upper - lower <= filter_.get_estimate(arrival_time_)->proven.get_width() + 2 * kDelayJitter)
@@ -248,8 +250,12 @@ void PeerClock::update_common_offsets() {
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
   if (is_strict_ && server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt) {
-    Duration& lower = server_offset_->likely.lower;
-    lower = std::min(lower, server_offset_->proven.lower + 2 * kUsualLinkDelay);
+    Duration limit = server_offset_->proven.lower + 2 * kUsualLinkDelay;
+    // A usual RTT of the connection shows that the servers are distant instead.
+    const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
+    if (measured && measured->proven.get_width() <= kUsualRtt)
+      limit = std::max(limit, measured->proven.get_midpoint());
+    server_offset_->likely.lower = std::min(server_offset_->likely.lower, limit);
   }
   if (!previous_offset || !server_offset_) return;
   const OffsetEstimate expected = *previous_offset + change + kTolerance + kTolerance;

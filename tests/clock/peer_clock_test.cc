@@ -299,6 +299,14 @@ TEST(StrictPeerClockTest, PacketThatBeatsTheLinksOfANewRouteNeedsARoundTrip) {
   }
 }
 
+TEST(StrictPeerClockTest, OutboundQueueInTheFirstRoundTripIsNoDelayOfADirectPath) {
+  ClockPair pair{.is_strict = true};
+  const RouteBaseline relayed{.route = 1, .max_base_delay = 78ms, .may_be_shorter = false};
+  pair.exchange_packets(78ms, 78ms, relayed);
+  pair.exchange_packets(187ms, 51ms, {.max_base_delay = 78ms, .max_outbound_excess = 136ms});
+  EXPECT_LE(pair.measure_max_age(51ms), 80ms);
+}
+
 TEST(StrictPeerClockTest, SmallStepOnALanMakesNoFrameLate) {
   ClockPair pair{.is_strict = true};
   pair.exchange_packets(8ms, 8ms);
