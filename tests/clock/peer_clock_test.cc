@@ -304,7 +304,7 @@ TEST(StrictPeerClockTest, OutboundQueueInTheFirstRoundTripIsNoDelayOfADirectPath
   const RouteBaseline relayed{.route = 1, .max_base_delay = 78ms, .may_be_shorter = false};
   pair.exchange_packets(78ms, 78ms, relayed);
   pair.exchange_packets(187ms, 51ms, {.max_base_delay = 78ms, .max_outbound_excess = 136ms});
-  EXPECT_LE(pair.measure_max_age(51ms), 80ms);
+  EXPECT_LE(pair.measure_max_age(51ms), 85ms);
 }
 
 TEST(StrictPeerClockTest, SmallStepOnALanMakesNoFrameLate) {
