@@ -253,7 +253,7 @@ void PeerClock::update_common_offsets() {
     Duration limit = server_offset_->proven.lower + 2 * kUsualLinkDelay;
     // A usual RTT of the connection shows that the servers are distant instead.
     const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
-    if (measured && measured->proven.get_width() <= kUsualRtt)
+    if (measured && measured->proven.get_width() <= kUsualRtt && filter_.has_supporting_route())
       limit = std::max(limit, measured->proven.get_midpoint());
     server_offset_->likely.lower = std::min(server_offset_->likely.lower, limit);
   }
@@ -302,7 +302,9 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   if (measured.proven.get_width() <
       std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
     Duration limit = measured.likely.lower;
-    if (measured.likely.get_width() > 2 * kDelayJitter)
+    // While a queue drains, packets narrow the range below every RTT, and its midpoint is too high.
+    if (measured.likely.get_width() > 2 * kDelayJitter &&
+        (!is_strict_ || filter_.has_supporting_route()))
       limit = std::max(limit, measured.proven.get_midpoint());
     limit += std::max(outbound_detour_ / 2, may_be_asymmetric_ ? 2 * kDelayJitter : Duration{});
     // A step that a device has missed falsifies its proven range too.
