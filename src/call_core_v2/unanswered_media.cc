@@ -10,6 +10,8 @@ namespace {
 
 LinkMask get_link_bit(LinkId link) { return static_cast<LinkMask>(1U << to_underlying(link)); }
 
+// Media has left all queues after this long, so a later answer shows that none of it went astray.
+constexpr Duration kMaxDeliveryDelay = 1s;
 // A relay drops media that has waited for longer.
 constexpr Duration kMaxHoldDuration = 80ms;
 
@@ -103,12 +105,14 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
                                                    const SocketAddress* excluded_address) const {
   Handover handover;
   bool is_needed = false;
+  TimePoint last_time = kDistantPast;
   // A handover replaces the flow's previous one, so it repeats the older media too.
   for (const Record& record : records_) {
     const FarEnd& far_end = record.far_end;
     const UnansweredMedia& media = record.media;
     if (media.is_empty() || far_end == FarEnd(relay)) continue;
     if (excluded_address != nullptr && far_end == FarEnd(*excluded_address)) continue;
+    last_time = std::max(last_time, media.get_last_time());
     is_needed |= media.get_last_time() > handover_time;
     const Duration age = arrival_time - media.get_first_time();
     const bool is_expired = age >= kUnansweredMediaLimit;
@@ -117,7 +121,9 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
     if (!is_expired || (!record.is_suspended && std::holds_alternative<ServerId>(far_end)))
       handover.unanswered_age = std::max(handover.unanswered_age, age);
   }
-  return is_needed ? std::optional(handover) : std::nullopt;
+  if (!is_needed) return std::nullopt;
+  handover.pause = std::max(arrival_time - last_time - kMaxDeliveryDelay, Duration{});
+  return handover;
 }
 
 }  // namespace roamlink::v2

@@ -22,7 +22,8 @@ Duration subtract_times(WideHopTime minuend, WideHopTime subtrahend) {
 
 HandoverRecord make_handover_record(const Handover& handover, TimePoint now) {
   const bool has_age = handover.unanswered_age > Duration::zero();
-  return {handover.suspended_links, has_age ? now - handover.unanswered_age : kNever, now};
+  return {handover.suspended_links, has_age ? now - handover.unanswered_age : kNever,
+          now - handover.pause};
 }
 
 std::uint8_t get_shard(DeviceId device) { return to_underlying(device) >> 56; }

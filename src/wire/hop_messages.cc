@@ -215,10 +215,12 @@ bool is_hop_message(ByteView datagram) {
 void encode_handover(const Handover& handover, ByteWriter& writer) {
   writer.write(handover.suspended_links);
   write_unanswered_age(handover.unanswered_age, writer);
+  writer.write(std::clamp<std::int64_t>(handover.pause / kIntervalUnit, 0, UINT8_MAX), 1);
 }
 
 Handover decode_handover(ByteReader& reader) {
-  return {reader.read<LinkMask>(), read_unanswered_age(reader)};
+  return {reader.read<LinkMask>(), read_unanswered_age(reader),
+          reader.read<std::uint8_t>() * kIntervalUnit};
 }
 
 void encode_flow_fields(const LongFlowPacket& packet, ByteWriter& writer) {

@@ -27,8 +27,8 @@ enum class HopId : std::uint16_t {};   ///< Unique among the open flows of a spe
 enum class FlowId : std::uint16_t {};  ///< Unique within a shard byte of a relay.
 
 /// With a handover and the tag.
-inline constexpr std::size_t kLongFlowHeaderSize = 30;
-inline constexpr std::size_t kHandoverSize = 3;
+inline constexpr std::size_t kLongFlowHeaderSize = 31;
+inline constexpr std::size_t kHandoverSize = 4;
 inline constexpr std::size_t kShortFlowTagSize = 4;
 /// What the short form adds to a frame packet, whose first five bytes it replaces.
 inline constexpr std::size_t kShortFlowOverhead = 6;
@@ -51,6 +51,9 @@ struct HopFields {
 struct Handover {
   LinkMask suspended_links = 0;
   Duration unanswered_age{};  ///< The encoder rounds it up to a multiple of 4 ms.
+  /// No path has sent any of that media for this long. The encoder rounds it down to a multiple of
+  /// 20 ms. Flow reports omit it.
+  Duration pause{};
 
   friend bool operator==(const Handover&, const Handover&) = default;
 };

@@ -77,6 +77,14 @@ TEST(MediaLedgerTest, HandsOverALinkThatOnlyTheRelayKnows) {
             Handover{.suspended_links = 0b100});
 }
 
+TEST(MediaLedgerTest, PauseStartsASecondAfterTheLastMediaOfAnyOtherPath) {
+  MediaLedger ledger;
+  ledger.record_media(kLink, kRelay, kStart);
+  ledger.record_media(kLink, kHost, kStart + 500ms);
+  EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 1s).value().pause, 0s);
+  EXPECT_EQ(ledger.make_handover(kOtherRelay, kDistantPast, kStart + 3s).value().pause, 1500ms);
+}
+
 TEST(MediaLedgerTest, ExcludedAddressHidesNoOtherMedia) {
   MediaLedger ledger;
   ledger.record_media(kLink, kHost, kStart);

@@ -87,8 +87,8 @@ def compute_vectors():
     irregular = seal_frame_packet(1, encode_frame_prefix(0xABCDE - 80, 3, 1) + b"\4abcd\x50\2ef")
 
     long_header = struct.pack(
-        ">B8sIHBHHBBHB", 0x7F, LISTENER, 77, 0x0A0B, 0x80 | 2 << 4, hop_time, wrap_count, 0x30,
-        2 | 8, 0x0005, 26,
+        ">B8sIHBHHBBHBB", 0x7F, LISTENER, 77, 0x0A0B, 0x80 | 2 << 4, hop_time, wrap_count, 0x30,
+        2 | 8, 0x0005, 26, 3,
     )  # fmt: skip
     short_flags = 0x80 | 2 << 4 | CALL_NUMBER % 8
     short_header = struct.pack(">BBHBH", 0x7E, LISTENER[0], 0x0F10, short_flags, hop_time)

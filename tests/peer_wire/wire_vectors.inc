@@ -1,7 +1,7 @@
 // Derived by test_wire_vectors.py.
 {"regular_frame_packet", "ddc1c2c3c40000501b1e07c4271a469a16c860a9f73707dfd0206bcf17aa"},
 {"irregular_frame_packet", "ddc1c2c3c40001dd24293a9eac85e66b49759ba19635b7e054e338b040ab95"},
-{"long_flow_packet", "7fa1a2a3a4a5a6a7a80000004d0a0ba056781234300a00051addc1c2c3c40000501b1e07c4271a469a16c860a9f73707dfd0206bcf17aa035aaeced7"},
+{"long_flow_packet", "7fa1a2a3a4a5a6a7a80000004d0a0ba056781234300a00051a03ddc1c2c3c40000501b1e07c4271a469a16c860a9f73707dfd0206bcf17aa2f5b475e78"},
 {"short_flow_packet", "7ea10f10a556780000501b1e07c4271a469a16c860a9f73707dfd0206bcf17aa5ce56e80"},
 {"flow_report", "6f170a0b56789abcfd80c8960c22020f100100c0affb7bdc"},
 {"packet_with_trailer", "ddc1c2c3c40000501b1e07c4271a469a16c860a9f73707dfd0206bcf17aa199abc28b4ef"},

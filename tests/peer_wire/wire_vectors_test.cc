@@ -51,7 +51,7 @@ TEST(WireVectorsTest, SealedMessagesEqualTheVectors) {
                                                         .fields = kFields,
                                                         .sender_link = LinkId{3},
                                                         .options = {.is_emergency = true},
-                                                        .handover = Handover{0x0005, 101ms},
+                                                        .handover = Handover{0x0005, 101ms, 79ms},
                                                         .packet = packet},
                                                        forwarding_key, buffer, kNow));
   add_vector("short_flow_packet", seal_short_flow_packet(kListener, FlowId{0x0f10}, kFields, packet,

@@ -298,6 +298,16 @@ TEST_F(HopTest, AHandoverSuspendsALinkForItsFlowUntilTheLinkAnswers) {
   EXPECT_THAT(send_voice().links, SizeIs(2));
 }
 
+TEST_F(HopTest, AnAnswerInThePauseOfAHandoverEndsIt) {
+  confirm_links();
+  now_ += 1s;
+  flow_.handover = {.unanswered_age = 3s, .pause = 900ms};
+  EXPECT_THAT(send_voice().links, IsEmpty());
+  flow_.hop = HopId{1};
+  flow_.handover->pause = 1200ms;
+  EXPECT_THAT(send_voice().links, SizeIs(2));
+}
+
 TEST_F(HopTest, AProbeCausesAProofOnlyIfNoReportWillAnswer) {
   confirm_links();
   send_voice();
