@@ -303,10 +303,11 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
       std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
     Duration limit = measured.likely.lower;
     // While a queue drains, packets narrow the range below every RTT, and its midpoint is too high.
-    if (measured.likely.get_width() > 2 * kDelayJitter &&
-        (!is_strict_ || filter_.has_supporting_route()))
-      limit = std::max(limit, measured.proven.get_midpoint());
-    limit += std::max(outbound_detour_ / 2, may_be_asymmetric_ ? 2 * kDelayJitter : Duration{});
+    if (!is_strict_ || filter_.has_supporting_route()) {
+      if (measured.likely.get_width() > 2 * kDelayJitter)
+        limit = std::max(limit, measured.proven.get_midpoint());
+      limit += std::max(outbound_detour_ / 2, may_be_asymmetric_ ? 2 * kDelayJitter : Duration{});
+    }
     // A step that a device has missed falsifies its proven range too.
     if (limit < proven.lower) proven.lower = measured.proven.lower;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);
