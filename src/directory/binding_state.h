@@ -67,8 +67,9 @@ class BindingState {
   void set_delays(const LinkDelays& delays) { delays_ = delays; }
 
  private:
-  /// Covers the requests that a new link sends during a round trip of a few seconds.
-  static constexpr std::size_t kMaxRequestCount = 8;
+  /// Covers a round trip of 3 s, in which retries and refreshes send a request every 100 ms at
+  /// most. With fewer, no answer of a slow pool would match, and its RTT would stay unknown.
+  static constexpr std::size_t kMaxRequestCount = 32;
 
   void record_rtt(Duration rtt);
 

@@ -214,5 +214,21 @@ TEST_P(SlowPoolTest, FileStillFlowsWhenThePoolDisappears) {
 
 INSTANTIATE_TEST_SUITE_P(, SlowPoolTest, testing::Values(700, 1200, 2400));
 
+/// The parameter is the time before the restart, in steps of 137 ms, which shifts all timers.
+class SlowPoolPhaseTest : public RevocationGateTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowPoolPhaseTest, QueuedFileWaitsForAnRttJustBelowTheTimeout) {
+  alice.pool_delay = 2900ms;
+  network.run_for(GetParam() * 137ms);
+  bob.set_connectivity(false);
+  send_file("queued");
+  revoke_bob_unnoticed();
+  bob.set_connectivity(true);
+  network.restart_phone(alice);
+  expect_no_leak(0s);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowPoolPhaseTest, testing::Range(0, 12));
+
 }  // namespace
 }  // namespace roamlink::test
