@@ -18,6 +18,9 @@ constexpr Duration kUsageTime = 2s;
 /// A relay that did not deliver to a link of the peer is the last choice for this long.
 constexpr Duration kTimeoutMemory = 5s;
 
+/// A path may be this much longer than the way through the nearest server.
+constexpr Duration kMaxDetour = 8ms;
+
 // Added to a path's cost. They keep bulk data off the relays, and each pair of links on its path.
 constexpr Duration kRelayPenalty = 400ms;
 constexpr Duration kChangePenalty = 150ms;
@@ -55,6 +58,23 @@ std::size_t get_overhead_size(const PathSnapshot& path) {
 
 bool is_bound_at(const LinkCandidates& link, ServerId relay) {
   return std::ranges::find(link.bindings, relay, &RelayBinding::server) != link.bindings.end();
+}
+
+/// Estimates the RTT of `path` from before any queue. Each link has measured its delay to the pool
+/// for longer than the path has existed.
+Duration estimate_idle_rtt(const PathSnapshot& path, const LinkSnapshot& local,
+                           const LinkCandidates* remote) {
+  if (remote == nullptr || remote->pool_delay == Duration{}) return 2 * path.base_delay;
+  const Duration pool_delay = local.base_delay + remote->pool_delay + kMaxDetour;
+  // The base delay of a relayed path is that to the peer's best link.
+  return 2 * (path.kind == PathKind::kRelayed ? std::max(path.base_delay, pool_delay)
+                                              : std::min(path.base_delay, pool_delay));
+}
+
+bool has_own_queue(LinkKind local_kind, const LinkCandidates* remote) {
+  return local_kind == LinkKind::kCellular ||
+         (local_kind == LinkKind::kWired && remote != nullptr &&
+          remote->kind == LinkKind::kCellular);
 }
 
 bool uses_neighbor(const FilePath& path) {
@@ -104,10 +124,12 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
     path.is_link_shared = links_.is_in_crew();
-    path.serves_calls = path.is_link_shared || silence < kContentionMemory;
-    path.limits_voice = option.has_shortage && silence < kMaxTalkPause;
-    path.move_time = links_.find_snapshot(path.local_link)->move_time;
-    if (links_.has_calls()) path.max_bytes_per_s = get_max_rate(option, silence, now);
+    const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
+    path.serves_calls = path.is_link_shared || link.is_forwarding || silence < kContentionMemory;
+    path.has_voice = silence < kMaxTalkPause;
+    path.limits_voice = option.has_shortage && path.has_voice;
+    path.move_time = link.move_time;
+    if (path.is_link_shared) path.max_bytes_per_s = get_max_rate(option, silence, now);
   }
   // Each path has a minimum rate, and all of them may cross the link that is full.
   if (links_.has_calls() && std::ranges::any_of(options, &Option::has_shortage)) {
@@ -125,9 +147,7 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
   // The queue may be at the peer, which the allowance of the local link does not show.
   if (option.is_congested && silence < kMaxTalkPause)
     return FileAllowance::kMinBytesPerS / path_count;
-  // A device on its own has no crowd to wait for after a move, and an outlier is no queue.
-  const bool may_be_idle = !option.is_congested && !links_.is_in_crew();
-  if (option.is_local || !allowance || may_be_idle) return std::nullopt;
+  if (option.is_local || !allowance) return std::nullopt;
   return *allowance / path_count;
 }
 
@@ -177,7 +197,9 @@ void FileChannel::add_option(const PathSnapshot& path, const LinkCandidates* rem
                .rtt = 2 * path.base_delay,
                .overhead_size = overhead_size,
                .max_payload_size =
-                   std::min<std::size_t>(config.mtu, kMaxPacketSize) - overhead_size},
+                   std::min<std::size_t>(config.mtu, kMaxPacketSize) - overhead_size,
+               .has_own_queue = has_own_queue(config.kind, remote),
+               .idle_rtt = estimate_idle_rtt(path, *link, remote)},
       .cost = get_cost(path, id, now),
       .is_local = path.kind == PathKind::kLocal,
       .is_congested = path.is_congested,

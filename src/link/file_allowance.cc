@@ -8,6 +8,10 @@ namespace {
 
 // 20 kbit/s per second.
 constexpr double kIncreaseBytesPerS2 = 2500;
+// On a contended link, the growth meets a delayed packet within this time. After it, the link is
+// probably idle, and the relative increase per second rises by this much in each second.
+constexpr double kContendedDurationS = 6;
+constexpr double kIdleIncreasePerS2 = 0.05;
 // A packet at a low rate earns the increase of at most this time.
 constexpr double kMaxIncreaseStepS = 0.5;
 // Only a queue takes files below 64 kbit/s, the rate of about one call.
@@ -26,8 +30,11 @@ void FileAllowance::record_bytes(std::size_t size, bool may_grow, TimePoint now)
   const auto byte_count = static_cast<double>(size);
   sent_bytes_per_s_ = get_sent_bytes_per_s(now) + byte_count / kSentRateTimeConstantS;
   send_time_ = now;
-  if (may_grow && get_bytes_per_s(now))
-    bytes_per_s_ += kIncreaseBytesPerS2 * std::min(byte_count / bytes_per_s_, kMaxIncreaseStepS);
+  if (!may_grow || !get_bytes_per_s(now)) return;
+  const double step_s = std::min(byte_count / bytes_per_s_, kMaxIncreaseStepS);
+  growth_duration_s_ += step_s;
+  const double idle_s = std::max(growth_duration_s_ - kContendedDurationS, 0.0);
+  bytes_per_s_ += (kIncreaseBytesPerS2 + kIdleIncreasePerS2 * idle_s * bytes_per_s_) * step_s;
 }
 
 bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
@@ -37,12 +44,14 @@ bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
   bytes_per_s_ = has_queue ? std::max(kMinBytesPerS, rate * kQueueFactor)
                            : std::max(std::min(rate, kModestBytesPerS), rate * kSpikeFactor);
   decrease_time_ = now;
+  growth_duration_s_ = 0;
   return previous != bytes_per_s_ && get_sent_bytes_per_s(now) > bytes_per_s_;
 }
 
 void FileAllowance::restart_rate(TimePoint now) {
   bytes_per_s_ = kMinBytesPerS;
   decrease_time_ = now;
+  growth_duration_s_ = 0;
 }
 
 std::optional<double> FileAllowance::get_bytes_per_s(TimePoint now) const {

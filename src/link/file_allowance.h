@@ -26,7 +26,8 @@ class FileAllowance {
 
   double bytes_per_s_ = 0;
   TimePoint decrease_time_ = kDistantPast;
-  double sent_bytes_per_s_ = 0;  ///< An exponential average, at `send_time_`.
+  double growth_duration_s_ = 0;  ///< Since `decrease_time_`.
+  double sent_bytes_per_s_ = 0;   ///< An exponential average, at `send_time_`.
   TimePoint send_time_ = kDistantPast;
 };
 

@@ -35,9 +35,15 @@ void PathGroup::advance(TimePoint now) {
   if (now >= refresh_time_) refresh_selection(now);
   for (const auto& sender : senders_) {
     if (!sender) continue;
-    const bool was_usable = sender->is_usable();
-    sender->handle_timeout(now, is_selected(*sender));
+    const bool was_usable = sender->is_usable() && is_selected(*sender);
+    if (is_selected(*sender) || sender->has_packets_in_flight())
+      sender->handle_timeout(now, is_selected(*sender));
     if (was_usable && !sender->is_responsive()) handle_path_failure(*sender, now);
+  }
+  // Without another path, the bytes of a stalled one would only cross it twice.
+  if (std::ranges::none_of(selected_, &PathSender::is_usable)) return;
+  for (const auto& sender : senders_) {
+    if (sender && !sender->is_responsive()) sender->release_segments();
   }
 }
 
@@ -50,6 +56,16 @@ void PathGroup::handle_path_failure(const PathSender& failed, TimePoint now) {
   };
   if (std::ranges::any_of(selected_, has_answered)) move_time_ = now;
   for (PathSender* sender : selected_) sender->handle_move(move_time_);
+}
+
+void PathGroup::share_trickle(const PathSender& sender) {
+  if (sender.get_trickle_time() < sender.get_data_time()) return;
+  for (const auto& other : senders_) {
+    if (other && other.get() != &sender &&
+        other->get_path().local_link == sender.get_path().local_link) {
+      other->defer_segments(sender.get_trickle_time());
+    }
+  }
 }
 
 void PathGroup::suspend(TimePoint now) {
@@ -103,6 +119,8 @@ void PathGroup::refresh_selection(TimePoint now) {
   for (const PathSender* sender : selected_) connection_rate += sender->get_remote_rate(now);
   for (const FilePath& path : paths) {
     PathSender& sender = *find_sender(path.id);
+    const PathSender* predecessor = find_predecessor(path);
+    if (predecessor != nullptr && predecessor != &sender) sender.inherit_rate(*predecessor, now);
     sender.update_path(path, connection_rate, now);
     sender.handle_move(move_time_);
   }
@@ -116,13 +134,22 @@ void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimeP
   const auto has_answered = [&](const PathSender* sender) {
     return sender->is_usable() && now - sender->get_answer_time() < kRecentAnswerTime;
   };
-  if (std::ranges::none_of(selected_, has_answered)) return;
+  // A path between the links of a silent one is probably silent too.
+  const auto replaces_silent_path = [&](const PathSender* sender) {
+    const PathSender* predecessor = find_predecessor(sender->get_path());
+    return sender->get_path().idle_rtt && predecessor != nullptr && predecessor != sender &&
+           !predecessor->is_responsive();
+  };
+  const bool has_other_path = std::ranges::any_of(selected_, has_answered);
   for (PathSender* sender : selected_) {
     const bool is_added =
         std::ranges::find(previous_paths, sender->get_path().id) == previous_paths.end();
     // A path that returns from a suspended lease would spend the new one on the probe.
     const bool was_in_use = now - sender->get_answer_time() < kRecentUseTime;
-    if (is_added && !was_in_use && sender->is_usable()) sender->verify_path(now);
+    if (is_added && sender->is_usable() &&
+        ((has_other_path && !was_in_use) || replaces_silent_path(sender))) {
+      sender->verify_path(now);
+    }
   }
 }
 
@@ -136,6 +163,19 @@ PathSender* PathGroup::find_sender(PathId id) const {
   return found == senders_.end() ? nullptr : found->get();
 }
 
+const PathSender* PathGroup::find_predecessor(const FilePath& path) const {
+  const PathSender* predecessor = nullptr;
+  for (const auto& sender : senders_) {
+    if (sender && sender->get_data_time() != kDistantPast &&
+        sender->get_path().local_link == path.local_link &&
+        sender->get_path().remote_link == path.remote_link &&
+        (predecessor == nullptr || sender->get_data_time() > predecessor->get_data_time())) {
+      predecessor = sender.get();
+    }
+  }
+  return predecessor;
+}
+
 /// Takes a free packet space, or else that of the unselected path that sent least recently.
 PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   auto* slot = std::ranges::min_element(senders_, {}, [&](const auto& sender) {
@@ -146,7 +186,11 @@ PathSender* PathGroup::create_sender(const FilePath& path, TimePoint now) {
   const auto space =
       static_cast<PacketSpace>(to_underlying(PacketSpace::kFirstFile) + (slot - senders_.begin()));
   *slot = std::make_unique<PathSender>(path, space, get_extra_queue_delay(context_.tuning),
-                                       channel_, lost_segments_, now);
+                                       channel_, ceilings_[{path.local_link, path.remote_link}],
+                                       lost_segments_, now);
+  for (const auto& other : senders_) {
+    if (other) share_trickle(*other);
+  }
   return slot->get();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -32,6 +33,8 @@ class PathGroup {
 
   /// Returns the paths that may carry file bytes, lowest RTT first.
   [[nodiscard]] std::span<PathSender* const> get_selected_paths() const { return selected_; }
+  /// Keeps the other paths on the local link of `sender`, which has just sent, within its trickle.
+  void share_trickle(const PathSender& sender);
   /// Returns and clears the bytes that must be sent again.
   [[nodiscard]] std::vector<LostSegment> take_lost_segments() {
     return std::exchange(lost_segments_, {});
@@ -48,6 +51,8 @@ class PathGroup {
   [[nodiscard]] std::vector<FilePath> choose_paths(std::span<const FilePath> paths, TimePoint now);
   [[nodiscard]] bool is_selected(const PathSender& sender) const;
   [[nodiscard]] PathSender* find_sender(PathId id) const;
+  /// Returns the sender that last sent file bytes between the links of `path`, if any.
+  [[nodiscard]] const PathSender* find_predecessor(const FilePath& path) const;
   [[nodiscard]] PathSender* create_sender(const FilePath& path, TimePoint now);
   void handle_path_failure(const PathSender& failed, TimePoint now);
   void verify_added_paths(std::span<const PathId> previous_paths, TimePoint now);
@@ -58,6 +63,8 @@ class PathGroup {
   TransferContext& context_;
   PeerChannel& channel_;
   std::vector<LostSegment> lost_segments_;
+  /// By local and remote link.
+  std::map<std::pair<LinkId, LinkId>, RateCeiling> ceilings_;
   /// Indexed by packet space. A sender outlives its selection until its space is needed, and
   /// awaits its packets: a queue of 300 ms suspends the lease again and again, but loses nothing.
   std::array<std::unique_ptr<PathSender>, kFileSpaceCount> senders_;

@@ -20,25 +20,41 @@ constexpr Duration kPacingQuantum = 500us;
 constexpr Duration kMinTimeoutMargin = 20ms;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kIdleRestartTime = 3s;
+/// After such a pause, the receiver acknowledges a probe at once, and apart from the next packet.
+constexpr Duration kSparseInterval = 2 * kMaxAcknowledgementDelay;
 constexpr unsigned kBlackHoleLossCount = 4;
 /// Longer than a burst of loss. Small packets that still pass prevent a timeout.
 constexpr Duration kBlackHoleTime = 500ms;
 
+FileCongestionController::Conditions get_conditions(const FilePath& path,
+                                                    std::optional<double> ceiling) {
+  return {.idle_rtt = path.idle_rtt.value_or(path.rtt),
+          .move_time = path.move_time,
+          .has_own_queue = path.has_own_queue,
+          .serves_calls = path.serves_calls,
+          .is_link_shared = path.is_link_shared,
+          .has_voice = path.has_voice,
+          .limits_voice = path.limits_voice,
+          .allowance = path.max_bytes_per_s,
+          .ceiling = ceiling};
+}
+
 }  // namespace
 
 PathSender::PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
-                       PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now)
+                       PeerChannel& channel, RateCeiling& ceiling,
+                       std::vector<LostSegment>& lost_segments, TimePoint now)
     : path_(path),
       space_(space),
       channel_(channel),
+      ceiling_(ceiling),
       lost_segments_(lost_segments),
-      controller_(path.rtt, extra_queue_delay),
+      controller_(path.rtt, extra_queue_delay, get_conditions(path, ceiling.get_rate(now)), now),
       mtu_(path.max_payload_size + path.overhead_size),
       delivered_time_(now),
       pacing_time_(now) {
   estimate_.set_initial_delay(path.rtt / 2, false);
-  // A queue from before this path is not its own.
-  if (path.max_bytes_per_s || path.is_link_shared) controller_.record_sharing(now);
+  if (!path.idle_rtt) legacy_controller_.emplace(path.rtt, extra_queue_delay);
 }
 
 Duration PathSender::get_packet_interval(const SentPacket& packet) {
@@ -47,29 +63,51 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
 }
 
 double PathSender::get_pacing_rate(TimePoint now) const {
-  return path_.max_bytes_per_s ? controller_.get_capped_rate(*path_.max_bytes_per_s, now)
-                               : controller_.get_pacing_rate(now);
+  return legacy_controller_ ? legacy_controller_->get_pacing_rate(now)
+                            : controller_.get_pacing_rate(now);
 }
 
 bool PathSender::is_blocked() const {
-  const bool is_window_full = static_cast<double>(size_in_flight_) >= controller_.get_window() &&
-                              size_in_flight_ >= kMinWindowPacketCount * next_packet_size_;
-  return is_window_full || !is_usable();
+  const double window =
+      legacy_controller_ ? std::max(legacy_controller_->get_window(),
+                                    static_cast<double>(kMinWindowPacketCount * next_packet_size_))
+                         : controller_.get_window(next_packet_size_);
+  return static_cast<double>(size_in_flight_) >= window || !is_usable();
 }
 
 void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
-  connection_rate_ = connection_rate;
-  path_.serves_calls = path.serves_calls;
-  // A packet at a low cap delays the next one for seconds, unless that follows the cap's rise.
-  if (std::exchange(path_.max_bytes_per_s, path.max_bytes_per_s) && data_time_ != kDistantPast) {
-    const SentPacket packet{.size = next_packet_size_, .send_rate = get_pacing_rate(now)};
-    pacing_time_ = std::min(pacing_time_, data_time_ + get_packet_interval(packet));
+  if (legacy_controller_) {
+    connection_rate_ = connection_rate;
+    path_.serves_calls = path.serves_calls;
+    legacy_controller_->handle_move(path.move_time);
+    if (path.limits_voice) legacy_controller_->yield_to_voice(now);
+    return;
   }
-  // A sender at its cap sees no queue, which is no sign that the other traffic has ended.
-  if (path.is_link_shared || get_pacing_rate(now) == path.max_bytes_per_s)
-    controller_.record_sharing(now);
-  handle_move(path.move_time);
-  if (path.limits_voice) controller_.yield_to_voice(now);
+  path_.has_voice = path.has_voice;
+  controller_.set_conditions(get_conditions(path, ceiling_.get_rate(now)), now);
+  if (data_time_ == kDistantPast) return;
+  // A packet at a low rate delays the next one for seconds, unless that follows the rate's rise.
+  const SentPacket packet{.size = next_packet_size_, .send_rate = get_pacing_rate(now)};
+  pacing_time_ = std::min(pacing_time_, data_time_ + get_packet_interval(packet));
+}
+
+void PathSender::handle_move(TimePoint move_time) {
+  if (legacy_controller_) return legacy_controller_->handle_move(move_time);
+  controller_.handle_move(move_time);
+}
+
+bool PathSender::is_idle(TimePoint now) const {
+  const Duration rtt = legacy_controller_ ? Duration{} : estimate_.get_rtt();
+  return now - std::max(data_time_, inheritance_time_) > kIdleRestartTime + 2 * rtt;
+}
+
+void PathSender::inherit_rate(const PathSender& predecessor, TimePoint now) {
+  if (legacy_controller_ || !is_idle(now)) return;
+  if (data_time_ != kDistantPast) controller_.restart_rate(now);
+  // After a silence, either end may be on another network.
+  controller_.inherit_rate(predecessor.controller_,
+                           predecessor.is_responsive() && !predecessor.is_idle(now));
+  inheritance_time_ = now;
 }
 
 void PathSender::verify_path(TimePoint now) {
@@ -85,7 +123,7 @@ std::size_t PathSender::choose_packet_size(TimePoint now) {
 }
 
 std::size_t PathSender::get_segment_size(TimePoint now) {
-  if (pacing_time_ > now || is_blocked()) return 0;
+  if (std::max(pacing_time_, deferral_time_) > now || is_blocked()) return 0;
   next_packet_size_ = choose_packet_size(now);
   return next_packet_size_ - path_.overhead_size - kMaxSegmentHeaderSize;
 }
@@ -93,9 +131,11 @@ std::size_t PathSender::get_segment_size(TimePoint now) {
 bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteView data,
                               TimePoint now) {
   assert(!data.empty());
-  if (data_time_ != kDistantPast && now - data_time_ > kIdleRestartTime) {
-    controller_.restart();
+  if (data_time_ != kDistantPast && is_idle(now)) {
+    legacy_controller_ ? legacy_controller_->restart() : controller_.restart_rate(now);
   }
+  if (!legacy_controller_ && now - send_time_ > kSparseInterval && controller_.needs_packet_pair())
+    send_packet({path_.local_link, kProbeHandle}, {}, now);
   // Sizes count the largest header, so a probe also holds for later, larger offsets.
   SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
                     .size = data.size() + kMaxSegmentHeaderSize + path_.overhead_size};
@@ -109,6 +149,7 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
   data_time_ = now;
   pacing_time_ =
       std::max(pacing_time_, now - kMaxPacingCredit) + get_packet_interval(packets_.back());
+  if (!legacy_controller_ && controller_.is_trickling(now)) trickle_time_ = pacing_time_;
   return true;
 }
 
@@ -124,7 +165,7 @@ bool PathSender::send_packet(const FileSegment& segment, SentPacket packet, Time
   packet.send_time = now;
   send_time_ = now;
   packet.send_rate = get_pacing_rate(now);
-  packet.is_capped = packet.send_rate == path_.max_bytes_per_s;
+  packet.target_rate = controller_.get_target_rate();
   packet.delivered_size = delivered_size_;
   packet.delivered_time = delivered_time_;
   size_in_flight_ += packet.size;
@@ -150,7 +191,9 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message, Ti
     is_verifying_ = false;
     channel_.record_file_acknowledgement(path_.id, largest_packet->send_time, now);
     // One timeout is usually the loss of the last packets, not an outage.
-    if (std::exchange(timeout_count_, 0) > 1) controller_.restart();
+    if (std::exchange(timeout_count_, 0) > 1 && legacy_controller_) legacy_controller_->restart();
+    if (largest_packet->size > 0)
+      ceiling_.record_delivery(largest_packet->send_time, largest_packet->target_rate);
     sample_packet(*largest_packet, message, now);
   }
   detect_losses(now);
@@ -162,7 +205,7 @@ void PathSender::resolve_packet(SentPacket& packet, bool is_lost, TimePoint now)
   size_in_flight_ -= packet.size;
   if (packet.segment.handle == kProbeHandle) return;
   if (is_lost) {
-    lost_segments_.push_back(packet.segment);
+    if (!packet.is_released) lost_segments_.push_back(packet.segment);
   } else {
     delivered_size_ += packet.size;
     delivered_time_ = now;
@@ -192,21 +235,32 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
   const Duration delay =
       std::min<Duration>(std::chrono::microseconds(message.delay_us), kMaxAcknowledgementDelay);
   const Duration rtt = std::max<Duration>(now - packet.send_time - delay, 1us);
+  if (packet.segment.handle == kProbeHandle) {
+    probe_send_time_ = packet.send_time;
+    probe_rtt_ = rtt;
+  } else if (packet.send_time == probe_send_time_) {
+    controller_.handle_packet_pair(rtt - probe_rtt_, packet.size);
+  }
   if (!packet.has_regular_size) return estimate_.add_rtt_sample(rtt, now);
   const Duration transit_time = transit_meter_.measure_transit(
       packet.send_time, message.arrival_time_us, packet.size, get_packet_interval(packet));
   estimate_.add_sample({packet.send_time, transit_time, rtt / 2, rtt}, now);
   const double interval = to_seconds(std::max<Duration>(now - packet.delivered_time, 1us));
-  controller_.handle_sample(
-      {.send_time = packet.send_time,
-       .transit_time = transit_time,
-       .packet_size = packet.size,
-       .send_rate = packet.send_rate,
-       .delivery_rate = static_cast<double>(delivered_size_ - packet.delivered_size) / interval,
-       .connection_rate = connection_rate_,
-       .serves_calls = path_.serves_calls,
-       .is_capped = packet.is_capped},
-      estimate_, now);
+  const double delivery_rate =
+      static_cast<double>(delivered_size_ - packet.delivered_size) / interval;
+  if (!legacy_controller_) {
+    return controller_.handle_sample({packet.send_time, transit_time, rtt, packet.size,
+                                      packet.send_rate, packet.target_rate, delivery_rate},
+                                     now);
+  }
+  legacy_controller_->handle_sample({.send_time = packet.send_time,
+                                     .transit_time = transit_time,
+                                     .packet_size = packet.size,
+                                     .send_rate = packet.send_rate,
+                                     .delivery_rate = delivery_rate,
+                                     .connection_rate = connection_rate_,
+                                     .serves_calls = path_.serves_calls},
+                                    estimate_, now);
 }
 
 TimePoint PathSender::get_loss_time() const {
@@ -226,8 +280,12 @@ void PathSender::drop_resolved_packets(TimePoint now) {
   for (; !packets_.empty() && packets_.front().is_resolved; packets_.pop_front()) {
     const SentPacket& packet = packets_.front();
     // A large probe is lost at any rate.
-    if (!packet.is_mtu_probe)
+    if (packet.is_mtu_probe) continue;
+    if (legacy_controller_) {
+      legacy_controller_->handle_packet_result(packet.send_time, packet.is_lost, now);
+    } else {
       controller_.handle_packet_result(packet.send_time, packet.is_lost, now);
+    }
   }
 }
 
@@ -241,25 +299,40 @@ TimePoint PathSender::get_silence_time() const {
     return std::min(send_time_, std::max(packet.send_time, answer_time_)) + timeout;
   }
   const Duration backoff = timeout * (1 << std::min(timeout_count_ - 1, 4U));
-  return send_time_ + std::min(backoff, kMaxProbeInterval);
+  return send_time_ + std::min(backoff, legacy_controller_ ? kMaxProbeInterval
+                                                           : std::max(kMaxProbeInterval, timeout));
 }
 
 void PathSender::handle_timeout(TimePoint now, bool is_selected) {
   detect_losses(now);
   if (now < get_silence_time()) return;
-  if (is_selected) return handle_silence(now);
+  if (is_selected || !legacy_controller_) return handle_silence(now, is_selected);
   abandon_packets(now);
 }
 
 /// Stops sending file bytes on the path and sends probes instead. The probes stay in flight, so
 /// that a path whose delay has grown still gets an RTT sample.
-void PathSender::handle_silence(TimePoint now) {
+void PathSender::handle_silence(TimePoint now, bool is_selected) {
   constexpr std::size_t kMaxProbesInFlight = 8;
-  if (is_responsive() || packets_.size() >= kMaxProbesInFlight) abandon_packets(now);
+  if (legacy_controller_ ? is_responsive() || packets_.size() >= kMaxProbesInFlight
+                         : timeout_count_ % kMaxProbesInFlight == kMaxProbesInFlight - 1) {
+    abandon_packets(now);
+  }
   detect_black_hole();
-  if (++timeout_count_ > 1) channel_.report_path_timeout(path_.id, now);
-  send_packet({path_.local_link, kProbeHandle}, {}, now);
+  ++timeout_count_;
   send_time_ = now;
+  if (!is_selected) return;
+  if (timeout_count_ == 2)
+    ceiling_.record_silence(controller_.get_target_rate(), path_.has_voice, now);
+  if (timeout_count_ > 1) channel_.report_path_timeout(path_.id, now);
+  send_packet({path_.local_link, kProbeHandle}, {}, now);
+}
+
+void PathSender::release_segments() {
+  for (SentPacket& packet : packets_) {
+    if (packet.is_resolved || packet.segment.handle == kProbeHandle) continue;
+    if (!std::exchange(packet.is_released, true)) lost_segments_.push_back(packet.segment);
+  }
 }
 
 void PathSender::abandon_packets(TimePoint now) {
@@ -275,8 +348,9 @@ TimePoint PathSender::get_next_timeout() const {
 }
 
 TimePoint PathSender::get_send_time() const {
-  if (is_blocked() || application_limited_time_ >= pacing_time_) return kNever;
-  return std::max(pacing_time_, send_time_ + kPacingQuantum);
+  const TimePoint time = std::max(pacing_time_, deferral_time_);
+  if (is_blocked() || application_limited_time_ >= time) return kNever;
+  return std::max(time, send_time_ + kPacingQuantum);
 }
 
 }  // namespace roamlink

@@ -3,7 +3,9 @@
 #include <deque>
 #include <vector>
 
+#include "link/file_congestion_controller.h"
 #include "link/file_rate_controller.h"
+#include "link/rate_ceiling.h"
 #include "transfer/mtu_search.h"
 #include "transfer/peer_channel.h"
 #include "transfer/transit_meter.h"
@@ -22,7 +24,8 @@ class PathSender {
  public:
   /// The references must outlive this object. For `extra_queue_delay`, see FileRateController.
   PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
-             PeerChannel& channel, std::vector<LostSegment>& lost_segments, TimePoint now);
+             PeerChannel& channel, RateCeiling& ceiling, std::vector<LostSegment>& lost_segments,
+             TimePoint now);
 
   [[nodiscard]] const FilePath& get_path() const { return path_; }
   [[nodiscard]] Duration get_rtt() const { return estimate_.get_rtt(); }
@@ -41,7 +44,15 @@ class PathSender {
   /// Applies the current state of the same `path`. For `connection_rate`, see FileSample.
   void update_path(const FilePath& path, double connection_rate, TimePoint now);
   /// See FileRateController::handle_move.
-  void handle_move(TimePoint move_time) { controller_.handle_move(move_time); }
+  void handle_move(TimePoint move_time);
+  /// Takes over the rate of `predecessor`, whose path has the same links, unless this path has sent
+  /// lately.
+  void inherit_rate(const PathSender& predecessor, TimePoint now);
+  /// Returns until when no path on the local link may send, because this one sends only a trickle
+  /// beside voice.
+  [[nodiscard]] TimePoint get_trickle_time() const { return trickle_time_; }
+  /// Sends no file bytes before `time`.
+  void defer_segments(TimePoint time) { deferral_time_ = std::max(deferral_time_, time); }
   /// Sends a probe, and no file bytes until the next acknowledgement.
   void verify_path(TimePoint now);
 
@@ -56,6 +67,8 @@ class PathSender {
   void handle_acknowledgement(const PacketAcknowledgement& message, TimePoint now);
   /// Detects losses and, if `is_selected`, probes an unresponsive path.
   void handle_timeout(TimePoint now, bool is_selected);
+  /// Lets other paths send the bytes in flight, but still awaits their acknowledgements.
+  void release_segments();
   /// Reports all bytes in flight as lost, because the path is no longer used.
   void abandon_packets(TimePoint now);
 
@@ -71,10 +84,11 @@ class PathSender {
     std::size_t size = 0;           ///< Of the IP packet.
     bool has_regular_size = false;  ///< Only such a packet gives a delay sample.
     bool is_mtu_probe = false;
-    bool is_capped = false;
     bool is_resolved = false;  ///< Acknowledged or lost.
     bool is_lost = false;
+    bool is_released = false;  ///< Its segment has been reported as lost.
     double send_rate = 0;
+    double target_rate = 0;
     /// The delivery state when the packet was sent.
     std::uint64_t delivered_size = 0;
     TimePoint delivered_time;
@@ -87,10 +101,12 @@ class PathSender {
   void resolve_packet(SentPacket& packet, bool is_lost, TimePoint now);
   void sample_packet(const SentPacket& packet, const PacketAcknowledgement& message, TimePoint now);
   void detect_losses(TimePoint now);
-  void handle_silence(TimePoint now);
+  void handle_silence(TimePoint now, bool is_selected);
   void record_large_packet(const SentPacket& packet, bool is_lost);
   void detect_black_hole();
   void drop_resolved_packets(TimePoint now);
+  /// Returns whether the path has sent no file bytes for so long that its rate is outdated.
+  [[nodiscard]] bool is_idle(TimePoint now) const;
   [[nodiscard]] TimePoint get_loss_time() const;
   [[nodiscard]] TimePoint get_silence_time() const;
   /// Returns whether something other than the pacer prevents sending.
@@ -99,8 +115,11 @@ class PathSender {
   FilePath path_;
   PacketSpace space_;
   PeerChannel& channel_;
+  RateCeiling& ceiling_;
   std::vector<LostSegment>& lost_segments_;
-  FileRateController controller_;
+  FileCongestionController controller_;
+  /// Replaces `controller_` on a path of the first call core.
+  std::optional<FileRateController> legacy_controller_;
   DelayEstimator estimate_;
   TransitMeter transit_meter_;
   MtuSearch mtu_;
@@ -115,10 +134,15 @@ class PathSender {
   bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = kSmallPacketSize;
   TimePoint pacing_time_;
+  TimePoint inheritance_time_ = kDistantPast;
+  TimePoint trickle_time_ = kDistantPast;
+  TimePoint deferral_time_ = kDistantPast;
   TimePoint send_time_ = kDistantPast;
   TimePoint data_time_ = kDistantPast;
   TimePoint application_limited_time_ = kDistantPast;
   TimePoint answer_time_ = kDistantPast;
+  TimePoint probe_send_time_ = kDistantPast;  ///< Of the last answered probe.
+  Duration probe_rtt_{};
   bool is_verifying_ = false;
   unsigned timeout_count_ = 0;
   /// Consecutive lost packets above MtuSearch::kBaseSize, not counting probes.

@@ -33,10 +33,16 @@ struct FilePath {
   bool limits_voice = false;
   /// This device had voice within the last minute, so other phones' calls are likely too.
   bool serves_calls = false;
+  /// The bottleneck is probably a cellular radio, which has a queue for each device.
+  bool has_own_queue = false;
+  bool has_voice = false;  ///< This device has had a frame within the last second.
   /// This path's part of the file allowance of its links. Absent if unlimited.
   std::optional<double> max_bytes_per_s;
   /// Other phones' calls are assumed on the link, so `max_bytes_per_s` needs no sign of them.
   bool is_link_shared = false;
+  /// An estimate of the RTT from before any queue. The first call core has none, and its paths use
+  /// FileRateController instead of FileCongestionController.
+  std::optional<Duration> idle_rtt;
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.

@@ -53,6 +53,14 @@ void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPack
   space.tracker.record_packet(packet.packet_number, now);
   space.route = latest_route_ = {packet.arrival_link, segment.sender_link, packet.reverse_path};
   if (!segment.data.empty()) space.data_time = now;
+  // A sender repeats its probe if the acknowledgements are lost, perhaps at a relay that has
+  // failed.
+  if (std::exchange(space.follows_probe, segment.data.empty()) && space.follows_probe &&
+      !packet.reverse_path) {
+    const FilePath* path = find_answer_path(space.route, now);
+    if (path != nullptr && path->is_relayed && path->idle_rtt)
+      channel_.report_path_timeout(path->id, now);
+  }
 }
 
 void PeerReceiver::handle_message(const TransferMessage& message, const TransferPacket& packet,
@@ -294,17 +302,21 @@ void PeerReceiver::advance_attempts(TimePoint now) {
   }
 }
 
+const FilePath* PeerReceiver::find_answer_path(const ArrivalRoute& route, TimePoint now) {
+  const std::span<const FilePath> paths = channel_.get_file_paths(now);
+  const auto best = std::ranges::max_element(paths, {}, [&](const FilePath& path) {
+    return std::pair(path.local_link == route.local_link, path.remote_link == route.remote_link);
+  });
+  return best == paths.end() ? nullptr : &*best;
+}
+
 /// Answers over the links that the packet just crossed, because the connection's active path may
 /// have failed without the receiver's knowledge.
 void PeerReceiver::send_message(const TransferMessage& message, const ArrivalRoute& route,
                                 TimePoint now) {
   std::optional<PathId> path_id = route.reverse_path;
   if (!path_id) {
-    const std::span<const FilePath> paths = channel_.get_file_paths(now);
-    const auto best = std::ranges::max_element(paths, {}, [&](const FilePath& path) {
-      return std::pair(path.local_link == route.local_link, path.remote_link == route.remote_link);
-    });
-    if (best != paths.end()) path_id = best->id;
+    if (const FilePath* path = find_answer_path(route, now)) path_id = path->id;
   }
   send_transfer_message(channel_, path_id, message, now);
 }

@@ -41,6 +41,7 @@ class PeerReceiver {
   struct FileSpace {
     AcknowledgementTracker tracker;
     ArrivalRoute route;
+    bool follows_probe = false;  ///< The last packet had no file bytes.
     TimePoint data_time = kDistantPast;
   };
 
@@ -49,6 +50,8 @@ class PeerReceiver {
     TimePoint packet_time;
   };
 
+  /// Returns the path for answers to a packet that came over `route`, or null if it has none.
+  [[nodiscard]] const FilePath* find_answer_path(const ArrivalRoute& route, TimePoint now);
   void advance_attempts(TimePoint now);
   void handle_offer(const TransferOffer& offer, TimePoint now);
   void drop_stalest_attempt(TimePoint now);

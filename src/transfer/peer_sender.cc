@@ -317,6 +317,7 @@ void PeerSender::send_segments(TimePoint now) {
   for (PathSender* path : paths_->get_selected_paths()) {
     unsigned packet_count = 0;
     while (packet_count < kMaxPacketsPerAdvance && send_next_segment(*path, now)) ++packet_count;
+    paths_->share_trickle(*path);
   }
 }
 

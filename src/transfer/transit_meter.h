@@ -5,12 +5,9 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "link/file_queue_meter.h"
 
 namespace roamlink {
-
-/// A slow path sends packets of this size: a voice frame waits behind a whole packet, and each
-/// packet gives a delay sample.
-inline constexpr std::size_t kSmallPacketSize = 400;
 
 /// Turns the arrival times of one path's packets into transit times that do not depend on the
 /// packet size. On a slow link, the transmission of a large packet would look like a queue.

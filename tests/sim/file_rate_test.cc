@@ -1,5 +1,9 @@
+#include <fmt/format.h>
+
+#include "call_core/local_links.h"
 #include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
+#include "wire/features.h"
 
 // Files beside calls, with whole endpoints in virtual time.
 
@@ -76,6 +80,69 @@ TEST(FileRateTest, YieldsToCallBehindPolicer) {
   const TestRun run(add_upload({"populations.phone.links=['lte']", "links.lte.policer_mbit_s=1"}));
   EXPECT_GE(get_utilization(run), 0.7);
   EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.99);
+}
+
+class SecondCoreFileRateTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the first core";
+  }
+
+  /// Runs an upload over LTE alone, and measures it from its start for `duration_s`.
+  static TestRun run_upload(int duration_s, const Overrides& overrides) {
+    Overrides all = {
+        fmt::format("duration_s={}", duration_s + 6), "transfers.a.start_s=5",
+        fmt::format("measurement={{steady_start_s=2, fault_s=5, window_s={}}}", duration_s),
+        "populations.phone.links=['lte']"};
+    all.insert(all.end(), overrides.begin(), overrides.end());
+    return TestRun(add_upload(all));
+  }
+
+  /// Returns the override for an uplink of 6 Mbit/s that pauses for up to 250 ms.
+  static std::string make_pausing_uplink() {
+    std::vector<int> times_ms;
+    int start_ms = 0;
+    for (const int pause_ms : {20, 60, 10, 120, 30, 40, 250, 0}) {
+      for (int offset_ms = 1; offset_ms < 200; offset_ms += 2)
+        times_ms.push_back(start_ms + offset_ms);
+      start_ms += 200 + pause_ms;
+    }
+    return fmt::format("links.lte.uplink_trace=[{}]", fmt::join(times_ms, ","));
+  }
+};
+
+TEST_F(SecondCoreFileRateTest, FillsALongPathWithinItsFirstSeconds) {
+  const TestRun run =
+      run_upload(5, {"calls.enabled=false", "links.lte.delay_ms=50", "links.lte.loss=0.01"});
+  EXPECT_GE(get_utilization(run), 0.6);
+}
+
+TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughPausesOfTheUplink) {
+  EXPECT_GE(get_utilization(run_upload(20, {"calls.enabled=false", make_pausing_uplink()})), 0.8);
+}
+
+// A busy machine delays packets like this.
+TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughStallsBesideACall) {
+  const TestRun run =
+      run_upload(15, {"links.lte.stall_interval_s=0.3", "links.lte.max_stall_ms=50"});
+  EXPECT_GE(get_utilization(run), 0.7);
+  EXPECT_GE(run.summary.find_ratio("on_time_ratio").value_or(0), 0.99);
+}
+
+TEST_F(SecondCoreFileRateTest, UsesAPathWithARoundTripOfThreeSeconds) {
+  const TestRun run = run_upload(90, {"calls.enabled=false", "links.lte.delay_ms=1600",
+                                      "links.lte.rate_mbit_s=2", "links.lte.queue_ms=1000"});
+  EXPECT_GE(get_utilization(run), 0.3);
+}
+
+TEST_F(SecondCoreFileRateTest, RegainsItsRateAfterAnAddressChange) {
+  const TestRun run = run_upload(
+      8,
+      {"calls.enabled=false", "transfers.a.start_s=1",
+       make_fault(
+           "a", "link_failure",
+           "links=['lte'], start_s=5, duration_s=0.05, signal_delay_s=0, has_new_address=true")});
+  EXPECT_GE(get_utilization(run), 0.6);
 }
 
 }  // namespace

@@ -65,6 +65,18 @@ INSTANTIATE_TEST_SUITE_P(Cases, DelayTargetTest,
                                          Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
                          testing::PrintToStringParamName());
 
+TEST(CompetitionTest, GetsAFifthOfALinkThatCubicHadFirst) {
+  for (int seed = 101; seed <= 103; ++seed)
+    EXPECT_GE(run_named_case("start_beside_cubic", seed).utilization, 0.2) << "seed " << seed;
+}
+
+TEST(CompetitionTest, SendersThatStartedBesideCubicDrainTheQueueOnceItEnds) {
+  for (int seed = 101; seed <= 103; ++seed) {
+    EXPECT_LE(run_named_case("start_beside_cubic_which_ends", seed).median_voice_delay, 10ms)
+        << "seed " << seed;
+  }
+}
+
 // Senders that share a link leave headroom and grow slowly, so their shares converge slowly.
 TEST(FairShareTest, SmallestOfTenStaggeredSendersIsNotStarved) {
   EXPECT_GE(run_named_case("ten_senders").min_share, 0.2);

@@ -35,6 +35,7 @@ class TestDevice::Channel final : public PeerChannel {
     const auto [local_link, remote_link] = path.links.value_or(std::pair(index, index));
     paths_.push_back({static_cast<PathId>(index), local_link, remote_link, /*is_relayed=*/false,
                       path.is_metered, rtt, kTestOverheadSize, kLinkMtu - kTestOverheadSize});
+    paths_.back().idle_rtt = rtt;
     leased_paths_.push_back(paths_.back());
     routes_.push_back(path.forward);
   }
