@@ -134,7 +134,6 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .reported_slack = reported_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .has_met_queue = now - queue_time_ < kQueueMemory,
-          .awaits_direct_path = plan_.awaits_direct_path,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};

@@ -423,11 +423,6 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
 
   PathPlan plan{.primary = primary->id,
                 .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
-  plan.awaits_direct_path =
-      primary->base_delay > needs.deadline && std::ranges::any_of(paths, [&](const auto& path) {
-        return !path.may_send_media && path.base_delay <= needs.deadline &&
-               (path.state == PathState::kUsable || path.state == PathState::kSuspect);
-      });
   add_copies(selection, *primary, needs, tuning, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
   if (needs.has_failed_over || (current != nullptr && primary->link != current->link) ||
@@ -499,11 +494,9 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   const Duration time_left =
       newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
   const Duration delay = predict_min_delay(primary);
-  // The answer to such a packet would come too late to keep a direct path's lease. It is also
-  // unanswered media, which would keep another direct path suspended.
+  // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
-      !needs.awaits_direct_path &&
-      (primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2);
+      primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
   if (delay > time_left && (!can_measure || now - history.send_time < kMinMeasurementInterval)) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};

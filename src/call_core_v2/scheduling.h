@@ -30,7 +30,6 @@ struct StreamNeeds {
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
   /// The frames have recently met a queue that is longer than a burst of other packets.
   bool has_met_queue = false;
-  bool awaits_direct_path = false;  ///< See PathPlan.
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
   /// The frames have recently left a direct or failed path, so a cost alone does not move them.
@@ -51,8 +50,6 @@ struct PathPlan {
   absl::InlinedVector<PathId, 4> probes;
   /// A recovery has started since the previous plan, or has replaced the primary.
   bool needs_retransmission = false;
-  /// A direct path that meets the deadline is suspended, and `primary` does not meet it.
-  bool awaits_direct_path = false;
   /// When a primary became suspect, unless `primary` has answered since: the start of a recovery.
   TimePoint suspect_time = kNever;
 };
