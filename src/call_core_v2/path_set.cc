@@ -49,7 +49,7 @@ auto rank_control_path(const PathSnapshot& path) {
 }
 
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
-/// if it is congested and no standby could take the frames.
+/// if it has a backlog and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
@@ -59,7 +59,9 @@ Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkI
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby || !is_congested ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+  return has_standby || !is_congested || own->backlog < kMaxHarmlessBacklog / 2
+             ? 2 * kPrimaryRequestInterval
+             : kMaxRequestInterval;
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kSwitchMargin = 10ms;
 // A congested link at this level has no bytes to spare.
 constexpr float kMaxScarceLevel = 0.15F;
+// Jitter alone makes the queues of both links of a path seem up to this long.
+constexpr Duration kMaxIdleQueueDelay = 6ms;
 // A link with such a queue takes no optional copies.
 constexpr Duration kLongQueueDelay = 20ms;
 
@@ -335,8 +337,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
              (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
-  // The relay may have failed, alone or with the link.
-  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !is_scarce(primary)) {
+  // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
+  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
+      (!is_scarce(primary) || primary.queue_delay < kMaxIdleQueueDelay)) {
     add_copy(selection.find_other_relay(primary, primary.link));
     if (standby != nullptr && standby->state == LinkState::kUp &&
         standby->uplink.queue_delay < kLongQueueDelay)
@@ -430,8 +433,10 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
       });
   add_copies(selection, *primary, needs, tuning, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
-  if (needs.has_failed_over || (current != nullptr && primary->link != current->link) ||
-      primary->queue_delay >= kLongQueueDelay || is_scarce(*primary)) {
+  const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
+  if ((lacks_room && primary->state != PathState::kSuspect) ||
+      (current != nullptr && primary->link != current->link) ||
+      primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
     });

@@ -157,6 +157,15 @@ TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
 }
 
+TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
+  needs_.has_failed_over = get_path(kWifiFirstRelay).is_congested = true;
+  suspect_primary();
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
+
+  get_path(kWifiFirstRelay).queue_delay = 6ms;
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
+}
+
 TEST_F(SelectPathsTest, TakesTheFirstPathThatAnswers) {
   suspect_primary();
   update_plan();
