@@ -104,11 +104,12 @@ TimePoint get_resumption_time(const Path& path, const CheckSituation& situation)
       (!situation.is_timely(*primary) && situation.is_timely(path))) {
     return path.check_time + kMinCheckInterval;
   }
+  // Without a timely relay, the path also takes the copies of a direct primary.
   const bool is_preferable =
+      lacks_timely_relay(path, situation) ||
       metrics.get_base_delay(path) + kDecisiveDelayGain <= metrics.get_base_delay(*primary) ||
       (path.kind < primary->kind &&
-       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now) ||
-        lacks_timely_relay(path, situation)));
+       (path.kind == PathKind::kLocal || !metrics.is_contended(situation.now)));
   return is_preferable ? path.check_time + kAdoptionInterval : kNever;
 }
 

@@ -8,7 +8,8 @@
 namespace roamlink::v2 {
 namespace {
 
-// Feedback on a direct path should arrive this long before the limit for unanswered media.
+// Feedback on a direct path should arrive this long, and a quarter of its RTT, before the limit for
+// unanswered media.
 constexpr Duration kFeedbackLead = 100ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
@@ -340,8 +341,9 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
     // Waiting for the next packet of several frames would leave no time to repeat a lost request.
     const Duration packing_delay =
         std::max<Duration>(now - path->traffic->send_time - kPrimaryRequestInterval / 2, {});
-    interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt) -
-               packing_delay / 2;
+    interval =
+        std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt * 5 / 4) -
+        packing_delay / 2;
   } else if (is_primary) {
     interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
