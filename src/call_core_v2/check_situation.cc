@@ -36,8 +36,13 @@ CheckSituation assess_situation(const PathTable& table, const PathMetrics& metri
   }
 
   bool has_relay = false;
+  bool has_timely_path = false;
+  bool has_usable_timely_path = false;
   for (const Path& path : table.get_paths()) {
     const PathState state = metrics.get_state(path, now);
+    const bool is_timely = situation.is_timely(path);
+    has_timely_path |= is_timely;
+    has_usable_timely_path |= is_timely && state == PathState::kUsable;
     situation.has_usable_path |= state == PathState::kUsable;
     situation.lacks_working_primary |= &path == primary && state >= PathState::kSuspect;
     if (!path.is_relayed()) continue;
@@ -45,8 +50,10 @@ CheckSituation assess_situation(const PathTable& table, const PathMetrics& metri
                               now - path.traffic->media_time < kPauseDuration;
     has_relay =
         has_relay || (path.origin == PathOrigin::kCandidate && state != PathState::kFailed &&
-                      metrics.is_link_up(path.link) && situation.is_timely(path));
+                      metrics.is_link_up(path.link) && is_timely);
   }
+  // A path that is too slow for the calls does not replace one that has failed.
+  if (has_timely_path) situation.has_usable_path = has_usable_timely_path;
   situation.needs_direct_path = !has_relay || now >= situation.search_time ||
                                 std::ranges::none_of(table.get_peer_candidates().links, is_in_pool);
   return situation;

@@ -29,7 +29,7 @@ constexpr Duration kMinPackingReportInterval = 200ms;
 // Direct frames that are overdue for longer than a burst of loss may go to a former NAT mapping.
 constexpr Duration kMappingCheckDelay = 60ms;
 // Between two challenges of a clock without bounds, while frames arrive.
-constexpr Duration kMinClockCheckInterval = 60ms;
+constexpr Duration kMinClockCheckInterval = 80ms;
 // A clock may step unnoticed while no packet arrives for this long.
 constexpr Duration kMinUncheckedGap = 500ms;
 // The backlog that ends an outage arrives within this time. Its oldest packet comes first, and only
@@ -166,7 +166,7 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
   if (!clock_.is_bounded() && now >= clock_check_time_) {
     clock_check_time_ = now + kMinClockCheckInterval;
     if (const std::optional<PathId> path = paths_.find_return_path(packet, now))
-      builder_.mark_field(DueField::kChallenge, *path, Priority::kRecovery, now);
+      builder_.mark_field(DueField::kChallenge, *path, Priority::kVoice, now);
   }
   if (packet.source) {
     direct_path_ = reverse_path;
