@@ -78,11 +78,14 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   if (primary && tuning_.refuses_talkspurts) {
     const std::pair conditions(primary->link, context.options.deadline);
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
-    // Few devices share a LAN or mesh, so a call yields there only if its frames would be late.
+    // Few devices share a LAN or mesh, or a link without a crew, so a call yields there only while
+    // its frames would be late.
     tolerates_queue =
-        primary->kind == PathKind::kLocal && context.options.priority != CallPriority::kLow &&
+        (primary->kind == PathKind::kLocal || !links_.is_in_crew()) &&
+        context.options.priority != CallPriority::kLow &&
         primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
     level = primary->level;
+    if (tolerates_queue && level >= 0) stream.admission.end_refusal();
   }
   const CallPriority priority =
       tolerates_queue ? CallPriority::kEmergency : context.options.priority;
@@ -114,6 +117,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   }
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
+  needs.is_in_crew = links_.is_in_crew();
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;
@@ -134,6 +138,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .reported_slack = reported_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .has_met_queue = now - queue_time_ < kQueueMemory,
+          .is_in_crew = links_.is_in_crew(),
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};

@@ -25,6 +25,8 @@ constexpr Duration kPackingReserve = 6ms;
 // A gateway leaves this much, because its neighbors cause such a queue before they are limited.
 constexpr Duration kGatewayPackingReserve = 50ms;
 constexpr double kPackingJitterFactor = 2.5;
+// The transmission time of a further frame on a link of 80 kbit/s.
+constexpr Duration kThinLinkPackingReserve = 8ms;
 // The next second may have more jitter than that of the listener's report.
 constexpr Duration kReportedSlackReserve = 4ms;
 // Until the first report, for the transmission time and the error of the listener's clock.
@@ -33,7 +35,8 @@ constexpr Duration kUnreportedSlackReserve = 10ms;
 constexpr Duration kLateFrameMargin = 1500us;
 // A measured queue may consist of this many times the jitter.
 constexpr int kQueueJitterFactor = 3;
-// One packet in this time leaves although it will be late, so that the end of the queue shows.
+// One packet in this time, or in the queue's, leaves although it will be late, so that the end of
+// the queue shows.
 constexpr Duration kMinMeasurementInterval = 100ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
@@ -365,7 +368,14 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
   if (primary.shares_gateway_uplink) return kGatewayPackingReserve;
-  if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue)
+  // A queue that one device sees is mostly the transmission time of its own packets.
+  if (!needs.is_in_crew && primary.kind != PathKind::kLocal &&
+      primary.queue_delay <= kLongQueueDelay) {
+    return kPackingReserve + primary.queue_delay +
+           (needs.has_met_queue ? kThinLinkPackingReserve : Duration{});
+  }
+  if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue ||
+      !needs.is_in_crew)
     return kPackingReserve;
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
 }
@@ -389,7 +399,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   slack -= std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
-  const bool has_queue = primary.is_congested && needs.has_met_queue &&
+  const bool has_queue = is_scarce(primary) && needs.has_met_queue &&
                          kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
   if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
@@ -502,7 +512,9 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
-  if (delay > time_left && (!can_measure || now - history.send_time < kMinMeasurementInterval)) {
+  if (delay > time_left &&
+      (!can_measure ||
+       now - history.send_time < std::max(kMinMeasurementInterval, primary.queue_delay))) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }

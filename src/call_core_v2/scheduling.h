@@ -30,6 +30,7 @@ struct StreamNeeds {
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
   /// The frames have recently met a queue that is longer than a burst of other packets.
   bool has_met_queue = false;
+  bool is_in_crew = false;  ///< See `LinkTable::is_in_crew`.
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
   /// The frames have recently left a direct or failed path, so a cost alone does not move them.
