@@ -46,6 +46,13 @@ constexpr float kMaxSettlingLevel = 0.9F;
 // A policer builds no queue, so its loss counts as this excess.
 constexpr Duration kPolicerExcess = 4ms;
 
+/// Shortens `duration` by up to a third, by the phase of the local clock within a millisecond. One
+/// long queue congests all devices of a link, which must not resume their checks together.
+Duration spread_duration(Duration duration, TimePoint now) {
+  const double phase = to_milliseconds(std::chrono::abs(now.time_since_epoch() % 1ms));
+  return std::chrono::duration_cast<Duration>(duration * (1 - phase / 3));
+}
+
 }  // namespace
 
 Duration TransitBaseline::add_sample(Duration transit_time, Duration known_queue_delay,
@@ -94,8 +101,10 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
   const auto excess_ms = static_cast<float>(to_milliseconds(excess));
   const auto duration =
       std::chrono::duration_cast<Duration>(kCongestionPerExcessMs * (excess_ms + 1));
+  if (!is_congested(now))
+    max_congestion_duration_ = spread_duration(rules_.max_congestion_duration, now);
   congestion_end_time_ =
-      std::max(congestion_end_time_, now + std::min(duration, rules_.max_congestion_duration));
+      std::max(congestion_end_time_, now + std::min(duration, max_congestion_duration_));
   contention_time_ = now;
   const Duration interval = now - decrease_time_;
   const bool is_draining =

@@ -118,6 +118,7 @@ class LinkEstimator {
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
+  Duration max_congestion_duration_ = rules_.max_congestion_duration;  ///< Of this congestion.
   TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packets or move.
   TimePoint settled_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.

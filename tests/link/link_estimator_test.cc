@@ -140,6 +140,19 @@ TEST_F(LinkEstimatorTest, RisesSlowlyWhileCongested) {
   EXPECT_EQ(get_limit().level, 1);
 }
 
+TEST_F(LinkEstimatorTest, LongCongestionEndsAtATimeThatDependsOnTheLocalClock) {
+  for (const Duration phase : {0us, 900us}) {
+    estimator_ = LinkEstimator();
+    pause_for(phase);
+    send_packets(2s);
+    send_packets(100ms, 50ms);
+    send_packets(13s);
+    EXPECT_TRUE(get_limit().is_congested);
+    send_packets(2s);
+    EXPECT_EQ(get_limit().is_congested, phase == 0us);
+  }
+}
+
 TEST_F(LinkEstimatorTest, HasShortageOnlyIfTheQueueOutlastsLevelZero) {
   send_packets(2s);
   for (Duration delay = 10ms; delay < 60ms; delay += 10ms) send_packet(delay);
