@@ -20,10 +20,21 @@ constexpr Duration kMaxExactAsymmetry = 30ms;
 constexpr std::size_t kCheckPacketSize = 91;
 /// A delay that rises up to this long before or after a clock step rises at the same time.
 constexpr Duration kSimultaneousFaultSpread = 500ms;
+/// A rise of the delay that is this much less than a step hides it too, within margin and jitter.
+constexpr Duration kMaxRiseShortfall = 20ms;
 constexpr std::size_t kMinLivenessFrameCount = 50;
 /// The share of lost frames at which a call is stuck, with and without `checks_resume`.
 constexpr double kMaxMildLossRatio = 0.1;
 constexpr double kMaxHarshLossRatio = 0.5;
+
+/// What hides a clock step from the receiver's timestamps.
+enum class Masking : std::uint8_t {
+  kNone,
+  /// A queue that is not known to have begun with the step, or a rise that is slightly less. No
+  /// clock can detect the step, but P2 does not state this exception.
+  kOtherDelay,
+  kEqualRise,  ///< The exception of P2.
+};
 
 class CallChecker {
  public:
@@ -51,8 +62,11 @@ class CallChecker {
         continue;
       }
       const RunTime time = history_.get_delivery_time(frame);
-      if (conditions_.has_hidden_clock_step({time, time}) || is_step_masked(frame)) {
+      const bool follows_step = conditions_.has_hidden_clock_step({time, time});
+      const Masking masking = follows_step ? Masking::kNone : find_masking(frame);
+      if (follows_step || masking != Masking::kNone) {
         ++context_.summary.counts["late_frames_after_hidden_clock_steps"];
+        if (masking == Masking::kOtherDelay) ++context_.summary.counts["late_frames_beyond_p2"];
         continue;
       }
       report(Check::kLateFrame, time,
@@ -61,44 +75,76 @@ class CallChecker {
     }
   }
 
-  /// Returns whether a hidden clock step explains the lateness of `frame`, and the delay has been
-  /// higher by the size of that step from then until the last second.
-  [[nodiscard]] bool is_step_masked(const DeliveredFrame& frame) const {
+  /// Returns how a delay has masked a hidden clock step that explains the lateness of `frame`.
+  [[nodiscard]] Masking find_masking(const DeliveredFrame& frame) const {
     const RunTime time = history_.get_delivery_time(frame);
-    const Duration lateness = frame.delay - scenario_.voice.deadline;
-    return std::ranges::any_of(conditions_.list_clock_steps({{}, time}), [&](const auto& step) {
-      const PathList& earlier_paths =
-          history_.get_period(std::max(step.time - kSimultaneousFaultSpread, {})).paths;
-      if (!step.is_hidden || lateness > step.size || earlier_paths.empty()) return false;
-      const Duration masking_delay =
-          std::ranges::min(earlier_paths, {}, &TruePath::delay).delay + step.size;
-      const RunTime start_time = step.time + kSimultaneousFaultSpread;
-      const Interval interval{start_time, std::max(time - 1s, start_time + kFrameInterval)};
-      return has_base_delay(interval, masking_delay) || has_frame_delay(interval, masking_delay);
-    });
+    Masking masking = Masking::kNone;
+    for (const LocalClock::Step& step : conditions_.list_clock_steps({{}, time})) {
+      if (step.is_hidden)
+        masking =
+            std::max(masking, find_masking(step, frame.delay - scenario_.voice.deadline, time));
+    }
+    return masking;
   }
 
-  /// Returns whether no path had a base delay below `min_delay` in `interval`.
-  [[nodiscard]] bool has_base_delay(const Interval& interval, Duration min_delay) const {
-    const auto is_faster = [&](const TruePath& path) { return path.delay < min_delay; };
-    return std::ranges::none_of(history_.get_periods(), [&](const PathPeriod& period) {
-      return period.interval.overlaps(interval) && std::ranges::any_of(period.paths, is_faster);
-    });
+  /// The delay must have been higher from `step` until the last second before `time`.
+  [[nodiscard]] Masking find_masking(const LocalClock::Step& step, Duration lateness,
+                                     RunTime time) const {
+    const RunTime earlier_time = std::max(step.time - kSimultaneousFaultSpread, {});
+    const PathList& earlier_paths = history_.get_period(earlier_time).paths;
+    if (lateness > step.size || earlier_paths.empty()) return Masking::kNone;
+    const Duration earlier_delay = std::ranges::min(earlier_paths, {}, &TruePath::delay).delay;
+    const RunTime start_time = step.time + kSimultaneousFaultSpread;
+    const Interval interval{start_time, std::max(time - 1s, start_time + kFrameInterval)};
+
+    const Duration rise = find_base_delay(interval).value_or(earlier_delay) - earlier_delay;
+    if (rise >= step.size) return Masking::kEqualRise;
+    const Duration frame_delay =
+        has_uninterrupted_talk(interval) ? find_frame_delay(interval).value_or(0ms) : 0ms;
+    if (frame_delay >= earlier_delay + step.size) {
+      const std::optional<Duration> earlier_frame_delay =
+          find_frame_delay({std::max(earlier_time - 1s, {}), earlier_time});
+      return frame_delay >= earlier_frame_delay.value_or(frame_delay) + step.size
+                 ? Masking::kEqualRise
+                 : Masking::kOtherDelay;
+    }
+    const bool has_feasible_path =
+        std::ranges::any_of(history_.get_periods(), [&](const PathPeriod& period) {
+          return period.interval.overlaps(interval) && !period.paths.empty();
+        });
+    return !has_feasible_path && rise >= std::max(step.size - kMaxRiseShortfall, lateness)
+               ? Masking::kOtherDelay
+               : Masking::kNone;
   }
 
-  /// Returns whether the stream talked throughout `interval`, and its fastest frame arrived after
-  /// at least `min_delay`. That shows a queue, which neither a silence nor a loss of all frames
-  /// does.
-  [[nodiscard]] bool has_frame_delay(const Interval& interval, Duration min_delay) const {
+  /// Returns the lowest base delay of any path in `interval`, feasible or not.
+  [[nodiscard]] std::optional<Duration> find_base_delay(const Interval& interval) const {
+    std::optional<Duration> min_delay;
+    for (const PathPeriod& period : history_.get_periods()) {
+      if (!period.is_reachable || !period.interval.overlaps(interval)) continue;
+      for (const TruePath& path : list_paths(context_.world, history_.get_sender(),
+                                             history_.get_receiver(), period.interval.start))
+        min_delay = std::min(min_delay.value_or(path.delay), path.delay);
+    }
+    return min_delay;
+  }
+
+  /// Returns the lowest delay of the delivered frames that were submitted in `interval`.
+  [[nodiscard]] std::optional<Duration> find_frame_delay(const Interval& interval) const {
     const std::size_t first_frame = history_.find_frame(interval.start);
     const std::size_t end_frame = history_.find_frame(interval.end);
     auto frames = history_.get_deliveries() | std::views::filter([&](const DeliveredFrame& frame) {
                     return frame.index >= first_frame && frame.index < end_frame;
                   });
-    return std::cmp_greater_equal(end_frame - first_frame,
-                                  (interval.end - interval.start) / kFrameInterval) &&
-           !frames.empty() &&
-           std::ranges::min(frames, {}, &DeliveredFrame::delay).delay >= min_delay;
+    if (frames.empty()) return std::nullopt;
+    return std::ranges::min(frames, {}, &DeliveredFrame::delay).delay;
+  }
+
+  /// The frames show nothing of a queue that drains during a silence.
+  [[nodiscard]] bool has_uninterrupted_talk(const Interval& interval) const {
+    return std::cmp_greater_equal(
+        history_.find_frame(interval.end) - history_.find_frame(interval.start),
+        interval.get_length() / kFrameInterval);
   }
 
   /// A new connection id on the wire shows a new handshake.

@@ -294,6 +294,57 @@ TEST(CheckerTest, P2ExemptsALaterFrameOnlyWhileAnEqualRiseOfTheDelayMasksAHidden
   EXPECT_EQ(count_late_frames("start_s=30", 150ms), 1U);
 }
 
+/// Returns the count of violations, and that of the exempt frames that P2's text does not cover.
+std::pair<std::uint64_t, std::uint64_t> classify_late_frames(const World& world,
+                                                             const RunRecord& record) {
+  Summary summary = analyze_run(world, record);
+  return {summary.violations.get_count(Check::kLateFrame), summary.counts["late_frames_beyond_p2"]};
+}
+
+TEST(CheckerTest, P2MeasuresTheRiseOfTheDelayAlsoOnInfeasiblePaths) {
+  TestRun run(Overrides{});
+  // The lowest base delay is 10 ms before the change, and twice `link_delay_ms` after it.
+  const auto classify = [&](int link_delay_ms, std::chrono::milliseconds frame_delay) {
+    run.record.call_ends[1].deliveries.back().delay = frame_delay;
+    return classify_late_frames(
+        build_pair_world(
+            {make_fault("b", "clock_step", "start_s=6, duration_s=0.15, is_hidden=true"),
+             "links.slow={like='lte', delay_ms=" + std::to_string(link_delay_ms) + "}",
+             make_fault("c", "link_change", "profile='slow', start_s=6")}),
+        run.record);
+  };
+  EXPECT_THAT(classify(81, 150ms), testing::Pair(0, 0));
+  EXPECT_THAT(classify(71, 150ms), testing::Pair(0, 1)) << "the rise is 18 ms below the step";
+  EXPECT_THAT(classify(71, 250ms), testing::Pair(1, 0)) << "the lateness exceeds the rise";
+  EXPECT_THAT(classify(69, 150ms), testing::Pair(1, 0)) << "the rise is 22 ms below the step";
+  EXPECT_THAT(classify(45, 150ms), testing::Pair(1, 0));
+}
+
+TEST(CheckerTest, P2TakesNoOutageForARiseOfTheDelay) {
+  TestRun run(Overrides{});
+  run.record.call_ends[1].deliveries.back().delay = 150ms;
+  const World world =
+      build_pair_world({make_fault("b", "clock_step", "start_s=6, duration_s=0.1, is_hidden=true"),
+                        make_fault("c", "link_failure", "start_s=6.4, duration_s=30")});
+  EXPECT_EQ(count_violations(world, run.record, Check::kLateFrame), 1U);
+}
+
+TEST(CheckerTest, P2CountsAStepWithinAnEarlierQueueApart) {
+  TestRun run(Overrides{});
+  const World world = build_pair_world(
+      {make_fault("b", "clock_step", "start_s=6, duration_s=0.05, is_hidden=true")});
+  auto& deliveries = run.record.call_ends[1].deliveries;
+  const auto classify = [&](std::chrono::milliseconds earlier_delay) {
+    for (DeliveredFrame& frame : deliveries)
+      frame.delay = run.record.call_ends[0].submit_times[frame.index] < 6s ? earlier_delay : 100ms;
+    deliveries.back().delay = 150ms;
+    return classify_late_frames(world, run.record);
+  };
+  EXPECT_THAT(classify(50ms), testing::Pair(0, 0));
+  EXPECT_THAT(classify(51ms), testing::Pair(0, 1)) << "the rise is below the step";
+  EXPECT_THAT(classify(100ms), testing::Pair(0, 1)) << "the queue preceded the step";
+}
+
 TEST(CheckerTest, P2ExemptsOnlyTheFirstSecondOfContactAfterAClockStep) {
   TestRun run(Overrides{});
   run.record.call_ends[1].deliveries.back().delay = 111ms;
