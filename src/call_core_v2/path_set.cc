@@ -8,7 +8,8 @@
 namespace roamlink::v2 {
 namespace {
 
-// Feedback on a direct path should arrive this long before the limit for unanswered media.
+// Feedback on a direct path should arrive this long, and a quarter of its RTT, before the limit for
+// unanswered media.
 constexpr Duration kFeedbackLead = 100ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
@@ -49,7 +50,7 @@ auto rank_control_path(const PathSnapshot& path) {
 }
 
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
-/// if it is congested and no standby could take the frames.
+/// if it has a backlog and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
@@ -59,7 +60,9 @@ Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkI
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby || !is_congested ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+  return has_standby || !is_congested || own->backlog < kMaxHarmlessBacklog / 2
+             ? 2 * kPrimaryRequestInterval
+             : kMaxRequestInterval;
 }
 
 }  // namespace
@@ -157,7 +160,8 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   } else {
     links_.get_monitor(path->link)
         .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
-                            answer->sent_count, answer->received_count, now);
+                            answer->sent_count, answer->received_count,
+                            context_.input_clock.get_arrival_time(now));
   }
   if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);
@@ -337,8 +341,9 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
     // Waiting for the next packet of several frames would leave no time to repeat a lost request.
     const Duration packing_delay =
         std::max<Duration>(now - path->traffic->send_time - kPrimaryRequestInterval / 2, {});
-    interval = std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt) -
-               packing_delay / 2;
+    interval =
+        std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt * 5 / 4) -
+        packing_delay / 2;
   } else if (is_primary) {
     interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
@@ -572,6 +577,10 @@ bool PathSet::has_distant_relays() const {
 
 std::optional<PathId> PathSet::find_reply_path(LinkId link, TimePoint now) const {
   const Path* path = metrics_.find_relayed_path(link, now);
+  if (path != nullptr && !path->is_in_doubt()) return path->id;
+  // The link may only receive.
+  const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
+  if (primary != nullptr && primary->state == PathState::kUsable) return primary->id;
   return path != nullptr ? path->id : find_control_path(now);
 }
 

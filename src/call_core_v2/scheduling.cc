@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kSwitchMargin = 10ms;
 // A congested link at this level has no bytes to spare.
 constexpr float kMaxScarceLevel = 0.15F;
+// Jitter alone makes the queues of both links of a path seem up to this long.
+constexpr Duration kMaxIdleQueueDelay = 6ms;
 // A link with such a queue takes no optional copies.
 constexpr Duration kLongQueueDelay = 20ms;
 
@@ -77,13 +79,6 @@ Duration get_slack(const PathSnapshot& path, const StreamNeeds& needs) {
   return needs.deadline - path.base_delay - path.queue_delay;
 }
 
-/// Returns whether copies on `path` protect the direct `primary` as well as a relay would.
-bool is_direct_standby(const PathSnapshot& path, const PathSnapshot& primary) {
-  return primary.kind == PathKind::kDirect && path.kind == PathKind::kDirect &&
-         path.state == PathState::kUsable && !path.is_congested &&
-         (path.remote_link != primary.remote_link || !primary.has_remote_standby);
-}
-
 /// The inputs of one `select_paths`.
 class PathSelection {
  public:
@@ -119,14 +114,20 @@ class PathSelection {
     if (suspect_time != kNever && !has_answered(*current, suspect_time)) {
       // The link, the relay or the listener may have failed, and only an answer tells which.
       const PathSnapshot* answered = find_best([&](const PathSnapshot& path) {
-        return has_answered(path, suspect_time) && get_health(path) != Health::kUnshared;
+        const bool is_futile = current->state == PathState::kSuspect &&
+                               path.base_delay > std::max(needs_.deadline, current->base_delay);
+        return has_answered(path, suspect_time) && get_health(path) != Health::kUnshared &&
+               !is_futile;
       });
       if (answered != nullptr) return answered;
       if (current->state == PathState::kSuspect && is_link_up(current->link)) return current;
     }
-    // A preference is no reason to leave a working path for one that may not work.
-    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable &&
-        best->state != PathState::kUsable && get_health(*current) == get_health(*best)) {
+    // A preference is no reason to leave a working path for one that may not work. A move to a
+    // relay may also wait for a proof, and its delay may still be that to a link that has failed.
+    const bool is_risky =
+        best->state != PathState::kUsable || (needs_.has_moved && best->kind == PathKind::kRelayed);
+    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable && is_risky &&
+        get_health(*current) == get_health(*best)) {
       return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
@@ -267,6 +268,18 @@ class PathSelection {
     return is_preferred ? Preference::kPreferredLink : Preference::kOtherLink;
   }
 
+  /// Returns whether copies on `path` protect the direct `primary` as well as a relay would.
+  [[nodiscard]] bool is_direct_standby(const PathSnapshot& path,
+                                       const PathSnapshot& primary) const {
+    const auto reaches_other_link = [&](const PathSnapshot& each) {
+      return each.kind == PathKind::kDirect && each.remote_link != primary.remote_link;
+    };
+    return primary.kind == PathKind::kDirect && path.kind == PathKind::kDirect &&
+           path.state == PathState::kUsable && !path.is_congested &&
+           (reaches_other_link(path) ||
+            (!primary.has_remote_standby && std::ranges::none_of(paths_, reaches_other_link)));
+  }
+
   [[nodiscard]] bool is_link_up(LinkId id) const {
     const auto link = std::ranges::find(links_, id, &LinkSnapshot::id);
     return link != links_.end() && link->state == LinkState::kUp;
@@ -324,8 +337,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
              (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
-  // The relay may have failed, alone or with the link.
-  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !is_scarce(primary)) {
+  // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
+  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
+      (!is_scarce(primary) || primary.queue_delay < kMaxIdleQueueDelay)) {
     add_copy(selection.find_other_relay(primary, primary.link));
     if (standby != nullptr && standby->state == LinkState::kUp &&
         standby->uplink.queue_delay < kLongQueueDelay)
@@ -414,8 +428,10 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
                 .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
-  if (needs.has_failed_over || (current != nullptr && primary->link != current->link) ||
-      primary->queue_delay >= kLongQueueDelay || is_scarce(*primary)) {
+  const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
+  if ((lacks_room && primary->state != PathState::kSuspect) ||
+      (current != nullptr && primary->link != current->link) ||
+      primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
     });
