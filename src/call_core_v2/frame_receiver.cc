@@ -30,7 +30,7 @@ constexpr Duration kMinPackingReportInterval = 200ms;
 constexpr Duration kMappingCheckDelay = 60ms;
 // Between two challenges of a clock without bounds, while frames arrive.
 constexpr Duration kMinClockCheckInterval = 60ms;
-// A clock may step unnoticed while no packet arrives for this long.
+// A clock may step unnoticed while no frame arrives for this long.
 constexpr Duration kMinUncheckedGap = 500ms;
 // The backlog that ends an outage arrives within this time. Its oldest packet comes first, and only
 // the newest shows whether the clock has stepped.
@@ -141,11 +141,11 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
                                    TimePoint now) {
   record_number(packet.content.packet_number, packet.link);
   shorten_deadlines();
-  if (now - std::exchange(packet_time_, now) > kMinUncheckedGap) gap_end_time_ = now;
   if (payload.frames.empty()) return;
-  if (payload.frames.front().has_no_predecessor) gap_end_time_ = kDistantPast;
-  backlog_end_time_ =
-      now < gap_end_time_ + kBacklogDuration ? gap_end_time_ + kBacklogDuration : kDistantPast;
+  if (now - std::exchange(packet_time_, now) > kMinUncheckedGap &&
+      !payload.frames.front().has_no_predecessor) {
+    backlog_end_time_ = now + kBacklogDuration;
+  }
   const CallState* newest_call = nullptr;
   const LinkSnapshot* link = links_.find_snapshot(packet.link);
   const Duration link_lead =

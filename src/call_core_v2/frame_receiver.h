@@ -80,12 +80,11 @@ class FrameReceiver {
   bool is_late_ = false;       ///< The newest frame, apart from its wait for packing.
   int late_packet_count_ = 0;  ///< Consecutive. Saturates.
   State state_ = State::kSilent;
-  std::optional<PathId> direct_path_;         ///< Back to the source of unreported direct frames.
-  absl::InlinedVector<Arrival, 1> arrivals_;  ///< The newest packets with frames, oldest first.
-  Duration min_slack_ = Duration::max();      ///< Since the last feedback.
-  TimePoint expiry_origin_ = kDistantPast;    ///< The origin of the peer's clock, less the margin.
-  TimePoint packet_time_ = kNever;
-  TimePoint gap_end_time_ = kDistantPast;
+  std::optional<PathId> direct_path_;          ///< Back to the source of unreported direct frames.
+  absl::InlinedVector<Arrival, 1> arrivals_;   ///< The newest packets with frames, oldest first.
+  Duration min_slack_ = Duration::max();       ///< Since the last feedback.
+  TimePoint expiry_origin_ = kDistantPast;     ///< The origin of the peer's clock, less the margin.
+  TimePoint packet_time_ = kNever;             ///< Of the last packet with frames, also of a copy.
   TimePoint backlog_end_time_ = kDistantPast;  ///< Until then, frames wait.
   TimePoint frame_time_ = kDistantPast;
   TimePoint state_timeout_ = kNever;
