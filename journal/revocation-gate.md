@@ -43,3 +43,8 @@ Short contacts were suspected of restarting the timeout forever. They do not: co
 
 No timeout separates a late pool from an absent one, and files must flow without a pool. A pool that is later than the timeout
 therefore still loses the race, as does one at an RTT of 2.6 s that a starting phone has not yet measured. So does one whose conflicting map has no higher epoch.
+
+## Requests that displace each other
+
+`SlowPoolTest` leaked a file at an RTT of 2.4 s in 9 of 40 phases of the timers, and at 2.6 and 2.9 s in all. It was no race. A binding remembered its last 8 requests, and the gate's refreshes and the retries sent more
+within one round trip. No answer matched, so the RTT stayed unknown and the gate timed out after 3 s. With 32 requests, no phase leaks at 1.2 to 2.9 s on either core. The limit above thus begins at 3 s.

@@ -166,7 +166,7 @@ void Channel::Implementation::attach_challenge(PathId path, RealtimePayload& pay
 }
 
 void Channel::Implementation::stamp_payload(LinkId link, RealtimePayload& payload, TimePoint now) {
-  payload.refuses_frame_packets = protector_.refuses_frame_packets();
+  payload.refuses_frame_packets = protector_.announces_frame_refusal();
   clock_.stamp_payload(link, payload, now);
 }
 

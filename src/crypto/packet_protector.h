@@ -82,6 +82,11 @@ class PacketProtector {
                                  CallNumber call, MutableByteView packet);
   /// Returns whether so many tags were wrong that `open_frames` fails from now on.
   [[nodiscard]] bool refuses_frame_packets() const { return remaining_frame_failure_count_ == 0; }
+  /// Returns whether the peer must be told to stop its frame packets. That precedes the refusal by
+  /// 2^23 wrong tags, so the next feedback is in time.
+  [[nodiscard]] bool announces_frame_refusal() const {
+    return remaining_frame_failure_count_ <= kMaxFrameFailureCount / 2;
+  }
 
   [[nodiscard]] std::uint32_t get_send_generation() const { return send_generation_; }
 

@@ -189,6 +189,12 @@ TEST_F(FramePacketTest, FramesSurviveKeyUpdatesAndAdvanceNoKey) {
   }
 }
 
+TEST_F(FramePacketTest, RefusalIsAnnouncedWhileFramePacketsStillOpen) {
+  EXPECT_FALSE(speaker_.announces_frame_refusal());
+  EXPECT_TRUE(listener_.announces_frame_refusal());
+  EXPECT_TRUE(open_frames(seal_frames(make_payload())));
+}
+
 TEST_F(FramePacketTest, FailureLimitEndsFramePacketsButNotFullPackets) {
   const Bytes first = seal_frames(make_payload());
   ASSERT_TRUE(open_frames(first));
