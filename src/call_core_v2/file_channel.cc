@@ -123,9 +123,10 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
-    path.is_link_shared = links_.is_in_crew();
+    // A gateway limits the files of its whole crew by its own measurements.
+    path.is_link_shared = links_.is_in_crew() && !is_gateway_link(path.local_link);
     const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
-    path.serves_calls = path.is_link_shared || link.is_forwarding || silence < kContentionMemory;
+    path.serves_calls = links_.has_calls() || link.is_forwarding || silence < kContentionMemory;
     path.has_voice = silence < kMaxTalkPause;
     path.limits_voice = option.has_shortage && path.has_voice;
     path.move_time = link.move_time;

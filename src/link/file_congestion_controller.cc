@@ -54,7 +54,7 @@ constexpr double kEarlyQueueDecrease = 0.75;
 /// The queue that a round trip of growth may build. It rises in each quiet round after the first
 /// few, and with stalls, because a radio's capacity changes quickly.
 constexpr double kMinGrowthDelay = 0.00015;
-constexpr double kMaxGrowthDelay = 0.007;
+constexpr double kMaxGrowthDelay = 0.010;
 constexpr double kQuietRoundCount = 3;
 constexpr double kGrowthDelayStep = 0.00025;
 constexpr double kMinStallGrowthRatio = 0.025;
@@ -63,6 +63,8 @@ constexpr double kStallGrowthStepRatio = 0.02;
 /// Each round trip also adds these bytes, up to a part of the rate, so that shares converge.
 constexpr double kFairGrowthSize = 50;
 constexpr double kMaxFairGrowth = 0.03;
+/// The most rounds of growth for one sample of a slow sender.
+constexpr double kMaxRoundCount = 3;
 constexpr double kMaxGrowth = 1.5;
 /// The rate grows up to this multiple of the delivery rate, and twice that in the startup.
 constexpr double kMaxDeliveryGain = 2;
@@ -78,9 +80,9 @@ constexpr double kCallStallRatio = 0.15;
 constexpr double kSharedStallRatio = 0.3;
 /// With such stalls, a sender behaves half as much like one of many.
 constexpr double kTypicalStallDelay = 0.020;
-/// A slower sender tolerates a queue of up to a stall's length. It adds little to that, and would
+/// A slower sender tolerates a queue as long as the path's noise. It adds little to that, and would
 /// otherwise starve wherever a radio or a busy processor delays most packets.
-constexpr double kMaxTolerantRate = 100'000;
+constexpr double kMaxTolerantRate = 150'000;
 /// For this long after a stall, a queue is more likely the radio's than other traffic's.
 constexpr Duration kStallMemory = 10s;
 
@@ -253,10 +255,11 @@ bool FileCongestionController::update_competition(const Sample& sample, double e
 }
 
 void FileCongestionController::start_queue_period(const Sample& sample, TimePoint now) {
-  queue_ = {.start_time = now,
-            .previous_setting = setting_,
-            .startup_ramp = setting_.is_starting ? get_startup_ramp() : 1,
-            .round_time = now};
+  queue_ = {
+      .start_time = now,
+      .previous_setting = setting_,
+      .startup_ramp = setting_.is_starting && !conditions_.serves_calls ? get_startup_ramp() : 1,
+      .round_time = now};
   // A queue that returns at the same rate is the sender's own. The startup overshoots that rate.
   const double rate = setting_.is_starting ? 0 : sample.target_rate;
   const bool is_known = rate != 0 && setting_.queue_rate != 0;
@@ -323,7 +326,8 @@ bool FileCongestionController::is_false_queue(const Sample& sample,
 
 void FileCongestionController::increase_rate(double elapsed_time, TimePoint now) {
   const double delay = get_feedback_delay();
-  const double round_count = std::min(elapsed_time / delay, 1.0);
+  const double round_count =
+      std::min(elapsed_time / delay, setting_.is_starting ? 1 : kMaxRoundCount);
   double growth = 0;
   if (now < setting_.headroom_end_time && !setting_.is_starting) {
     growth = (kHeadroomGrowth + kHeadroomSlope / std::max(setting_.rate, kMinHeadroomRate)) * delay;
@@ -429,8 +433,7 @@ double FileCongestionController::get_probing_growth_delay() const {
       setting_.quiet_round_count - kQuietRoundCount / (1 + stall_delay / kTypicalStallDelay), 0.0);
   return std::min(kMinGrowthDelay + kMinStallGrowthRatio * (stall_delay + get_spare_delay()) +
                       round_count * (kGrowthDelayStep + kStallGrowthStepRatio * free_delay),
-                  kMaxGrowthDelay * get_growth_scale(setting_.rate) +
-                      kMaxStallGrowthRatio * stall_delay + get_spare_delay());
+                  kMaxGrowthDelay + kMaxStallGrowthRatio * stall_delay + get_spare_delay());
 }
 
 double FileCongestionController::get_startup_ramp() const {
@@ -465,7 +468,7 @@ double FileCongestionController::get_stall_count() const {
 bool FileCongestionController::needs_headroom(TimePoint now) const {
   return conditions_.is_link_shared ||
          (conditions_.serves_calls && now - meter_.get_stall_time() > kStallMemory &&
-          meter_.get_spike_delay() < FileQueueMeter::kMinRadioStallDelay);
+          meter_.get_noise_delay() < meter_.get_threshold() / 2);
 }
 
 double FileCongestionController::get_move_headroom_duration() const {
@@ -478,11 +481,11 @@ bool FileCongestionController::is_link_thin() const {
 }
 
 double FileCongestionController::get_threshold() const {
-  const double stall_delay =
-      conditions_.is_link_shared ? 0 : std::max(meter_.get_stall_delay(), meter_.get_spike_delay());
-  return meter_.get_threshold() + extra_queue_delay_ +
-         std::max(stall_delay - meter_.get_threshold(), 0.0) *
-             std::max(1 - setting_.rate / kMaxTolerantRate, 0.0);
+  double noise_ratio = std::max(1 - setting_.rate / kMaxTolerantRate, 0.0);
+  // Without voice of its own, a device would not notice that calls lack capacity.
+  if (!conditions_.serves_calls && !conditions_.has_own_queue) noise_ratio *= kSharedStallRatio;
+  if (conditions_.is_link_shared) noise_ratio = 0;
+  return meter_.get_threshold() + extra_queue_delay_ + noise_ratio * meter_.get_noise_delay();
 }
 
 double FileCongestionController::get_round_time() const {

@@ -22,7 +22,7 @@ class FileCongestionController {
     Duration idle_rtt{};                 ///< An estimate of the RTT from before any queue.
     TimePoint move_time = kDistantPast;  ///< When traffic last moved onto the links.
     bool has_own_queue = false;          ///< No other phone's frames wait behind the file.
-    bool serves_calls = false;           ///< The device has had voice lately, or is in a crew.
+    bool serves_calls = false;           ///< The device has calls, or has had voice lately.
     bool is_link_shared = false;         ///< Other phones' calls are assumed on the link.
     bool has_voice = false;              ///< The device is talking or listening.
     bool limits_voice = false;           ///< That voice lacks capacity.

@@ -22,6 +22,13 @@ constexpr double kStallHalfLife = 3;
 constexpr double kMeanSampleCount = 4;
 constexpr double kDenseSampleCount = 8;
 constexpr double kReturnSampleCount = 16;
+constexpr double kUsualDelayTime = 2;
+/// Senders that share a link keep the usual delay below this. Its excess varies by this factor.
+constexpr double kMinNoiseDelay = 0.0035;
+constexpr double kNoiseFactor = 3;
+constexpr double kMaxNoiseAsymmetry = 1.25;
+/// A longer delay would take all the slack of a call.
+constexpr double kMaxNoiseDelay = 0.030;
 /// The margin for jitter above `kHeavyJitter` counts more by this ratio, and by twice that for
 /// packets within `kDenseInterval`: jitter does not reorder them, so few have little of it.
 constexpr double kHeavyJitter = 0.004;
@@ -34,6 +41,11 @@ void FileQueueMeter::add_sample(const Sample& sample, double stall_count, TimePo
   const double delay = measure_delay(sample, now);
   route_delay_ = std::min(route_delay_, delay);
   mean_delay_ += (delay - route_delay_ - mean_delay_) / kMeanSampleCount;
+  const double spacing = to_seconds(sample.send_time - send_time_);
+  if (has_sample() && delay - route_delay_ < kMaxNoiseDelay) {
+    usual_delay_ += (delay - route_delay_ - usual_delay_) *
+                    std::min(spacing / kUsualDelayTime, 1 / kMeanSampleCount);
+  }
   threshold_.add_sample(sample.send_time, sample.transit_time, sample.packet_interval);
   dense_ratio_ +=
       ((sample.packet_interval < kDenseInterval ? 1 : 0) - dense_ratio_) / kDenseSampleCount;
@@ -85,8 +97,9 @@ void FileQueueMeter::update_stall(double delay, TimePoint send_time, TimePoint n
     is_stalled_ |= step > kMinRadioStallDelay;
   }
   is_stalled_ &= get_standing_delay() <= get_threshold();
-  if (delay - route_delay_ <= get_threshold() && std::exchange(is_stalled_, false))
-    stall_time_ = now;
+  if (delay - route_delay_ > get_threshold() || !std::exchange(is_stalled_, false)) return;
+  stall_time_ = now;
+  spike_delay_ = std::max(spike_delay_, stall_delay_);
 }
 
 void FileQueueMeter::add_packet_pair(Duration rtt_difference, double size_ratio) {
@@ -99,6 +112,14 @@ void FileQueueMeter::add_packet_pair(Duration rtt_difference, double size_ratio)
 bool FileQueueMeter::needs_packet_pair() const {
   return !has_sample() || get_standing_delay() > std::max(kMinTransmissionDelay, get_threshold()) ||
          (!is_transmission_confirmed_ && transmission_delay_ > kMinTransmissionDelay);
+}
+
+double FileQueueMeter::get_noise_delay() const {
+  // A busy processor delays the acknowledgements too, and a full link mostly one direction.
+  const double usual_delay = std::min(usual_delay_, kMaxNoiseAsymmetry * return_delay_);
+  const double delay =
+      std::max(kNoiseFactor * (usual_delay - kMinNoiseDelay), spike_delay_ - get_threshold());
+  return std::clamp(delay, 0.0, kMaxNoiseDelay);
 }
 
 double FileQueueMeter::get_threshold() const {

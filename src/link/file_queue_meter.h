@@ -57,8 +57,9 @@ class FileQueueMeter {
   [[nodiscard]] double get_threshold() const;
   /// Returns how long the path has recently held packets back.
   [[nodiscard]] double get_stall_delay() const { return stall_delay_; }
-  /// Returns the recent delay of single packets, which is all that sparse ones show of stalls.
-  [[nodiscard]] double get_spike_delay() const { return spike_delay_; }
+  /// Returns the delay beyond the threshold that packets meet although every sender yields: that of
+  /// stalls, of single packets, or of all packets for seconds.
+  [[nodiscard]] double get_noise_delay() const;
   /// Returns when a stall of `kMinRadioStallDelay` or more last ended without leaving a queue.
   [[nodiscard]] TimePoint get_stall_time() const { return stall_time_; }
   /// Returns how long a packet of `kSmallPacketSize` occupies the slowest link, or 0 if unknown.
@@ -89,11 +90,12 @@ class FileQueueMeter {
   TimePoint send_time_ = kDistantPast;  ///< Of the newest sample.
   double route_delay_ = 0;
   double mean_delay_ = 0.001;
+  double usual_delay_ = 0;  ///< The mean queue of the last seconds.
   double return_delay_ = 0;
   /// The share of recent packets that were close enough to wait for each other's jitter.
   double dense_ratio_ = 0;
-  double step_ = 0;  ///< The last change of the delay.
-  double spike_delay_ = 0;
+  double step_ = 0;         ///< The last change of the delay.
+  double spike_delay_ = 0;  ///< Of stalls that have ended, and of single sparse packets.
   double stall_delay_ = 0;
   bool is_stalled_ = false;
   TimePoint stall_time_ = kDistantPast;

@@ -129,6 +129,16 @@ TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughStallsBesideACall) {
   EXPECT_GE(run.summary.find_ratio("on_time_ratio").value_or(0), 0.99);
 }
 
+// Each hop of a busy machine adds a scheduling delay, whatever the rate.
+TEST_F(SecondCoreFileRateTest, DoesNotStarveBesideACallWhenEveryPacketIsDelayed) {
+  std::vector<int> delays_ms(560);  // For each 10 ms, until just after the start.
+  for (int index = 0; index < 2500; ++index) delays_ms.push_back(5 + std::abs(index % 20 - 10));
+  const TestRun run =
+      run_upload(20, {"links.lte.rate_mbit_s=1", "links.lte.delay_ms=40",
+                      fmt::format("links.lte.delay_trace=[{}]", fmt::join(delays_ms, ","))});
+  EXPECT_GE(get_utilization(run), 0.3);
+}
+
 TEST_F(SecondCoreFileRateTest, UsesAPathWithARoundTripOfThreeSeconds) {
   const TestRun run = run_upload(90, {"calls.enabled=false", "links.lte.delay_ms=1600",
                                       "links.lte.rate_mbit_s=2", "links.lte.queue_ms=1000"});
