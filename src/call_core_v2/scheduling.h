@@ -32,7 +32,7 @@ struct StreamNeeds {
   bool has_met_queue = false;
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.
   bool has_low_priority = false;
-  /// The frames have recently left a direct path, and a lower cost alone does not move them again.
+  /// The frames have recently left a direct or failed path, so a cost alone does not move them.
   bool has_moved = false;
   /// The listener has found frames late or nearly so, although they met no queue.
   bool has_late_frames = false;
