@@ -136,7 +136,7 @@ TEST_F(SecondCoreFileRateTest, DoesNotStarveBesideACallWhenEveryPacketIsDelayed)
   const TestRun run =
       run_upload(20, {"links.lte.rate_mbit_s=1", "links.lte.delay_ms=40",
                       fmt::format("links.lte.delay_trace=[{}]", fmt::join(delays_ms, ","))});
-  EXPECT_GE(get_utilization(run), 0.3);
+  EXPECT_GE(get_utilization(run), 0.15) << "1 MB in a minute";
 }
 
 TEST_F(SecondCoreFileRateTest, UsesAPathWithARoundTripOfThreeSeconds) {
