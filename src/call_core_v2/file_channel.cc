@@ -108,10 +108,11 @@ bool FileChannel::has_file_path(TimePoint now) {
   const auto is_refused = [](const LinkCandidates* link) {
     return link != nullptr && is_gateway_link(link->id) && link->is_metered;
   };
-  return std::ranges::any_of(select_options(now), [&](const Option& option) {
-    return !is_refused(&context_.links.find_link(option.path.local_link)->candidates) &&
-           !is_refused(paths_.get_peer_candidates().find_link(option.path.remote_link));
-  });
+  return std::ranges::any_of(
+      list_options(/*includes_failed_relays=*/false, now), [&](const Option& option) {
+        return !is_refused(&context_.links.find_link(option.path.local_link)->candidates) &&
+               !is_refused(paths_.get_peer_candidates().find_link(option.path.remote_link));
+      });
 }
 
 std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
@@ -153,13 +154,22 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
 }
 
 FileChannel::Options FileChannel::select_options(TimePoint now) {
+  Options options = list_options(/*includes_failed_relays=*/false, now);
+  // A pause of a thin link fails all its relays, and their probes are rare. A transfer's own probes
+  // find the first that works again.
+  return options.empty() ? list_options(/*includes_failed_relays=*/true, now) : options;
+}
+
+FileChannel::Options FileChannel::list_options(bool includes_failed_relays, TimePoint now) {
   Options options;
   const CandidateSet& peer = paths_.get_peer_candidates();
   for (const PathSnapshot& path : paths_.get_snapshots(now)) {
     // A suspect path stays, because transfers detect its silence themselves, and a change of the
     // path restarts their rate.
-    if (!path.may_send_media || path.state == PathState::kFailed) continue;
     const auto* relay = std::get_if<ServerId>(&path.far_end);
+    const bool is_excluded =
+        path.state == PathState::kFailed && (relay == nullptr || !includes_failed_relays);
+    if (!path.may_send_media || is_excluded) continue;
     if (relay == nullptr) {
       add_option(path, peer.find_link(path.remote_link.value_or(LinkId{})), options, now);
       continue;

@@ -50,8 +50,10 @@ class FileChannel final : public PeerChannel {
     TimePoint timeout_time = kDistantPast;  ///< Of a timeout that no acknowledgement has followed.
   };
 
-  /// Returns the cheapest option of each pair of a local and a remote link, by ascending cost.
+  /// Returns `list_options`, with failed relays only if nothing else remains.
   [[nodiscard]] Options select_options(TimePoint now);
+  /// Returns the cheapest option of each pair of a local and a remote link, by ascending cost.
+  [[nodiscard]] Options list_options(bool includes_failed_relays, TimePoint now);
   /// `remote` is null if the peer has not announced the link.
   void add_option(const PathSnapshot& path, const LinkCandidates* remote, Options& options,
                   TimePoint now) const;
