@@ -108,10 +108,11 @@ bool FileChannel::has_file_path(TimePoint now) {
   const auto is_refused = [](const LinkCandidates* link) {
     return link != nullptr && is_gateway_link(link->id) && link->is_metered;
   };
-  return std::ranges::any_of(select_options(now), [&](const Option& option) {
-    return !is_refused(&context_.links.find_link(option.path.local_link)->candidates) &&
-           !is_refused(paths_.get_peer_candidates().find_link(option.path.remote_link));
-  });
+  return std::ranges::any_of(
+      list_options(/*includes_failed_relays=*/false, now), [&](const Option& option) {
+        return !is_refused(&context_.links.find_link(option.path.local_link)->candidates) &&
+               !is_refused(paths_.get_peer_candidates().find_link(option.path.remote_link));
+      });
 }
 
 std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
@@ -123,9 +124,10 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
-    path.is_link_shared = links_.is_in_crew();
+    // A gateway limits the files of its whole crew by its own measurements.
+    path.is_link_shared = links_.is_in_crew() && !is_gateway_link(path.local_link);
     const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
-    path.serves_calls = path.is_link_shared || link.is_forwarding || silence < kContentionMemory;
+    path.serves_calls = links_.has_calls() || link.is_forwarding || silence < kContentionMemory;
     path.has_voice = silence < kMaxTalkPause;
     path.limits_voice = option.has_shortage && path.has_voice;
     path.move_time = link.move_time;
@@ -152,13 +154,22 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
 }
 
 FileChannel::Options FileChannel::select_options(TimePoint now) {
+  Options options = list_options(/*includes_failed_relays=*/false, now);
+  // A pause of a thin link fails all its relays, and their probes are rare. A transfer's own probes
+  // find the first that works again.
+  return options.empty() ? list_options(/*includes_failed_relays=*/true, now) : options;
+}
+
+FileChannel::Options FileChannel::list_options(bool includes_failed_relays, TimePoint now) {
   Options options;
   const CandidateSet& peer = paths_.get_peer_candidates();
   for (const PathSnapshot& path : paths_.get_snapshots(now)) {
     // A suspect path stays, because transfers detect its silence themselves, and a change of the
     // path restarts their rate.
-    if (!path.may_send_media || path.state == PathState::kFailed) continue;
     const auto* relay = std::get_if<ServerId>(&path.far_end);
+    const bool is_excluded =
+        path.state == PathState::kFailed && (relay == nullptr || !includes_failed_relays);
+    if (!path.may_send_media || is_excluded) continue;
     if (relay == nullptr) {
       add_option(path, peer.find_link(path.remote_link.value_or(LinkId{})), options, now);
       continue;
