@@ -78,14 +78,13 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   if (primary && tuning_.refuses_talkspurts) {
     const std::pair conditions(primary->link, context.options.deadline);
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
-    // Few devices share a LAN or mesh, or a link without a crew, so a call yields there only while
+    // Few devices share a LAN or mesh, or a link without a crew, so a call yields there only if
     // its frames would be late.
     tolerates_queue =
         (primary->kind == PathKind::kLocal || !links_.is_in_crew()) &&
         context.options.priority != CallPriority::kLow &&
         primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
     level = primary->level;
-    if (tolerates_queue && level >= 0) stream.admission.end_refusal();
   }
   const CallPriority priority =
       tolerates_queue ? CallPriority::kEmergency : context.options.priority;

@@ -58,12 +58,15 @@ void apply_limit(const LinkLimit& limit, PathSnapshot& snapshot) {
 
 void PathMetrics::set_peer_status(const DownlinkStatus& status, std::optional<ServerId> relay,
                                   TimePoint now) {
+  const DownlinkStatus previous = get_peer_status(now);
   const Duration base_delay = peer_status_.base_delay;
   peer_status_ = status;
   if (relay) {
     reporting_relay_ = *relay;
   } else {
     peer_status_.base_delay = base_delay;
+    // Only a relay has the round trips that tell a queue from a step of the listener's clock.
+    peer_status_.queue_delay = std::min(status.queue_delay, previous.queue_delay);
   }
   peer_status_time_ = now;
   // A standby that takes no copies is contended too, and leaves a direct path without protection.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "relay/send_queue.h"
 
@@ -226,10 +227,11 @@ void Downlink::handle_probe(const Packet& probe, const Context& context) {
 void Downlink::handle_report(const LinkReport& report, const Binding& binding,
                              const Context& context) {
   input_time_ = report_time_ = context.now;
-  status_ = report.status;
+  const Duration verified_queue_delay = std::exchange(status_, report.status).queue_delay;
   // A step of the listener's clock looks like a queue to it, until a proof gives it a round trip.
-  if (binding.link == report.preferred_link && !report.is_from_other_source &&
-      binding.hop->contradicts_queue(status_.queue_delay)) {
+  if (binding.link != report.preferred_link || report.is_from_other_source) {
+    status_.queue_delay = std::min(status_.queue_delay, verified_queue_delay);
+  } else if (binding.hop->contradicts_queue(status_.queue_delay)) {
     status_.queue_delay = {};
     request_proof(binding, context);
   }

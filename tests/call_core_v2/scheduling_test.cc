@@ -264,6 +264,8 @@ TEST(SelectEncodingTest, PacksMoreAsTheLinkFills) {
   EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 1);
   StreamNeeds needs = kElasticNeeds;
   needs.has_met_queue = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  needs.is_in_crew = true;
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
   path.queue_delay = 30ms;
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 3);
