@@ -250,7 +250,11 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
   if (now - history.send_time > kMaxRequestInterval)
     history.announced_frame_count = needs.has_many_listeners ? encoding.frames_per_packet : 1;
   if (ignores_packing) history.announced_frame_count = 1;
-  const FramePlan plan = schedule_frame(waiting, primary, needs, encoding, history, now);
+  // No estimate drops frames on a path whose last ones the listener has found timely.
+  PathSnapshot measured = primary;
+  if (needs.reported_slack > Duration{})
+    measured.base_delay = std::min(primary.base_delay, needs.deadline - *needs.reported_slack);
+  const FramePlan plan = schedule_frame(waiting, measured, needs, encoding, history, now);
   if (plan.action == FramePlan::Action::kWait) {
     send_time_ = std::min(send_time_, plan.send_time);
     return;

@@ -347,7 +347,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   }
   // All relays may have failed.
   if (is_recovering && primary.kind == PathKind::kRelayed && !primary.is_congested &&
-      !needs.prefers_fan_out) {
+      !needs.has_many_listeners) {
     add_copy(selection.find_direct_standby());
   }
   // A relay on the primary's own link reaches the listener's standby.
@@ -359,6 +359,17 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
     if (path != nullptr && !is_suspect(*path)) add_copy(path);
   }
+}
+
+/// For frames that have just left a link. If that is faster, it may have lost only a few packets,
+/// and if it has failed, the copies load nothing.
+void add_faster_copy(const PathSelection& selection, const PathSnapshot& primary, PathPlan& plan) {
+  const LinkSnapshot* standby = selection.find_standby_link(primary);
+  if (standby == nullptr || standby->uplink.is_congested) return;
+  const PathSnapshot* path = selection.find_copy_path(primary, standby->id);
+  if (path != nullptr && !path->has_backlog && path->base_delay < primary.base_delay &&
+      std::ranges::count(plan.copies, path->id) == 0)
+    plan.copies.push_back(path->id);
 }
 
 /// Returns the part of the deadline that packing leaves unused. The fuller the link, the more a
@@ -427,10 +438,13 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   PathPlan plan{.primary = primary->id,
                 .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
+  const bool changes_link = current != nullptr && primary->link != current->link;
+  if (needs.has_failed_over || (changes_link && suspect_time != kNever))
+    add_faster_copy(selection, *primary, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
   const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
   if ((lacks_room && primary->state != PathState::kSuspect) ||
-      (current != nullptr && primary->link != current->link) ||
+      changes_link ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
