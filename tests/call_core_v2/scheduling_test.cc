@@ -74,6 +74,20 @@ class SelectPathsTest : public testing::Test {
   PathPlan plan_;
 };
 
+TEST_F(SelectPathsTest, FasterLinkKeepsACopyAfterAFailoverUnlessItIsCongested) {
+  suspect_primary();
+  update_plan();
+  record_answer(kLteFirstRelay, kNow + 10ms);
+  EXPECT_EQ(update_plan().primary, kLteFirstRelay);
+  EXPECT_THAT(plan_.copies, ElementsAre(kWifiFirstRelay));
+
+  get_path(kWifiSecondRelay).state = PathState::kSuspect;
+  needs_.has_failed_over = true;
+  EXPECT_THAT(update_plan().copies, ElementsAre(kWifiFirstRelay));
+  links_[0].uplink.is_congested = true;
+  EXPECT_THAT(update_plan().copies, IsEmpty());
+}
+
 TEST_F(SelectPathsTest, StartsOnBothLinksThroughOneRelay) {
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
   EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay));
