@@ -36,6 +36,8 @@ A relayed path reaches every link of the peer, so `FileChannel` makes one file p
 
 ## Groups
 
+This is the first design, whose fan-outs had no flows. [fan-out-flows.md](fan-out-flows.md) has what replaced it.
+
 **Problem.** A fan-out request has no flow report, and what a call does after a timeout (copies, retransmissions, probes) is multiplied by
 the listeners.
 
