@@ -15,6 +15,10 @@ constexpr Duration kMaxSnapshotAge = 200ms;
 constexpr Duration kMinSearchInterval = 700ms;
 // The IP bytes of a bind request and its response.
 constexpr std::size_t kProofSize = 140;
+// Devices that fail over together build a queue before any report can show it. Taking that for the
+// failure of a relay would make each of them send its frames twice.
+constexpr Duration kTakeoverQueueDelay = 60ms;
+constexpr Duration kTakeoverDuration = 300ms;
 
 }  // namespace
 
@@ -160,6 +164,7 @@ void LinkTable::update_incumbent(TimePoint now) {
   const bool is_failover = incumbent_ && (health == nullptr || health->has_failed());
   incumbent_ = selection_.preferred_link;
   if (!is_failover) return;
+  failover_time_ = now;
   handle_move(*incumbent_, now);
   snapshots_.front() = get_monitor(*incumbent_).get_snapshot(now);
 }
@@ -289,12 +294,19 @@ bool LinkTable::is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) con
          std::ranges::any_of(failures_.list_failed_relays(now), shares_zone);
 }
 
+bool LinkTable::is_taking_over(LinkId link) const {
+  if (link != selection_.preferred_link) return false;
+  // The incumbent changes only once it has failed.
+  return (incumbent_ && incumbent_ != link) || advance_time_ - failover_time_ < kTakeoverDuration;
+}
+
 Duration LinkTable::get_answer_delay(LinkId link) const {
   const LinkSnapshot* snapshot = find_snapshot(link);
   if (snapshot == nullptr) return kAnswerMargin;
   // A queue that has recently been this long may grow as much again within a round trip.
-  return std::max(snapshot->uplink.queue_delay + snapshot->downlink.queue_delay,
-                  2 * snapshot->backlog) +
+  return std::max({snapshot->uplink.queue_delay + snapshot->downlink.queue_delay,
+                   2 * snapshot->backlog,
+                   is_taking_over(link) ? kTakeoverQueueDelay : Duration{}}) +
          snapshot->uplink.threshold + snapshot->downlink.threshold + kAnswerMargin;
 }
 

@@ -150,6 +150,8 @@ class LinkTable {
   void update_incumbent(TimePoint now);
   /// `link` has failed or is being removed.
   void handle_link_failure(const MonitoredLink& link, TimePoint now);
+  /// Returns whether `link` is replacing a link that seems to have failed, or has just done so.
+  [[nodiscard]] bool is_taking_over(LinkId link) const;
   /// Returns whether the reports of `link` wait for the preferred link to receive or to fail.
   [[nodiscard]] bool holds_reports(const MonitoredLink& link) const;
   /// Returns the best link other than `id` that is not known to have failed.
@@ -171,6 +173,7 @@ class LinkTable {
   std::size_t connection_count_ = 0;
   bool has_calls_ = false;
   TimePoint advance_time_;
+  TimePoint failover_time_ = kDistantPast;
   TimePoint search_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock, as last applied.

@@ -341,7 +341,11 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
       (!is_scarce(primary) || primary.queue_delay < kMaxIdleQueueDelay)) {
     add_copy(selection.find_other_relay(primary, primary.link));
-    if (standby != nullptr && standby->state == LinkState::kUp &&
+    // A standby whose copies are answered would carry every frame twice.
+    const PathSnapshot* copy =
+        has_standby_room && !is_local ? selection.find_copy_path(primary, standby->id) : nullptr;
+    const bool has_copy = copy != nullptr && copy->state == PathState::kUsable;
+    if (standby != nullptr && standby->state == LinkState::kUp && !has_copy &&
         standby->uplink.queue_delay < kLongQueueDelay)
       add_copy(selection.find_other_relay(primary, standby->id));
   }

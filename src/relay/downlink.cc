@@ -119,6 +119,11 @@ Downlink::Selection Downlink::select_links(const Packet& packet, const Context& 
             get_unanswered_time(*binding, packet) <= now - kStartTimeout);
   };
   if (std::ranges::all_of(links, is_failing)) links.assign(bindings.begin(), bindings.end());
+  // The direct primary of a copy already takes one link.
+  if (const FlowOptions& options = packet.delivery.options; options.is_copy) {
+    const auto* taken = std::ranges::find(links, options.primary_link, &Binding::link);
+    if (taken != links.end() && links.size() > 1) links.erase(taken);
+  }
   return {std::move(links)};
 }
 

@@ -151,6 +151,12 @@ TEST_F(SelectPathsTest, ProbesAndRetransmitsOncePerSuspicion) {
   EXPECT_THAT(plan_.probes, IsEmpty());
 }
 
+TEST_F(SelectPathsTest, StandbyWithAnsweredCopiesTakesNoSecondCopy) {
+  links_[1].takes_copies = true;
+  suspect_primary();
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
+}
+
 TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
   suspect_primary();
   get_path(kWifiFirstRelay).queue_delay = links_[1].uplink.queue_delay = 20ms;

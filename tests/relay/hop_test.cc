@@ -165,6 +165,11 @@ TEST_F(HopTest, CopiesToTheStandbyIfItTakesCopiesOrTheCallIsAnEmergency) {
   EXPECT_THAT(send_forward_request(get_binding_id(kTunnel), check_).links, ElementsAre(kWifi));
 }
 
+TEST_F(HopTest, ACopyAvoidsTheLinkOfItsPrimaryAlsoAtTheStart) {
+  flow_.options = {.is_copy = true, .primary_link = kCellular};
+  EXPECT_THAT(send_voice().links, ElementsAre(kWifi));
+}
+
 TEST_F(HopTest, RetransmitsOnceWhatFollowedTheEchoOfAnOverdueReport) {
   confirm_links();
   send_voice();
