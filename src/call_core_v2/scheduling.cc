@@ -447,8 +447,7 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
     add_faster_copy(selection, *primary, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
   const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
-  if ((lacks_room && primary->state != PathState::kSuspect) ||
-      changes_link ||
+  if ((lacks_room && primary->state != PathState::kSuspect) || changes_link ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
