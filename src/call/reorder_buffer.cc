@@ -20,10 +20,7 @@ constexpr int kPollIntervalDecayDivisor = 8;
 
 ReorderBuffer::Outcome ReorderBuffer::insert_frame(const VoiceFrame& frame, bool has_full_sequence,
                                                    const Timing& timing, TimePoint now) {
-  const std::int64_t sequence =
-      has_full_sequence
-          ? std::int64_t{frame.sequence_wrap_count} << kFrameSequenceBits | frame.sequence
-          : expand_truncated(frame.sequence, kFrameSequenceBits, newest_sequence_ + 1);
+  const std::int64_t sequence = expand_sequence(frame, has_full_sequence);
   newest_sequence_ = std::max(newest_sequence_, sequence);
   Outcome outcome = Outcome::kBehind;
   if (!frame.is_fallback && sequence > newest_original_sequence_) {
@@ -33,6 +30,20 @@ ReorderBuffer::Outcome ReorderBuffer::insert_frame(const VoiceFrame& frame, bool
   drop_expired_frames(now);
   store_frame(frame, sequence, timing, now);
   return outcome;
+}
+
+void ReorderBuffer::retry_frame(const VoiceFrame& frame, bool has_full_sequence,
+                                const Timing& timing, TimePoint now) {
+  const std::int64_t sequence = expand_sequence(frame, has_full_sequence);
+  if (now > timing.expiry_time || sequence < store_limit_) return;
+  release_limit_ = std::min(release_limit_, sequence);
+  store_frame(frame, sequence, timing, now);
+}
+
+std::int64_t ReorderBuffer::expand_sequence(const VoiceFrame& frame, bool has_full_sequence) const {
+  return has_full_sequence
+             ? std::int64_t{frame.sequence_wrap_count} << kFrameSequenceBits | frame.sequence
+             : expand_truncated(frame.sequence, kFrameSequenceBits, newest_sequence_ + 1);
 }
 
 void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
@@ -50,6 +61,7 @@ void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
   if (!is_stored) {
     if (sequence < release_limit_ || frames_.size() == kMaxStoredFrameCount) return;
     position = frames_.insert(position, {.sequence = sequence});
+    store_limit_ = std::max(store_limit_, sequence + 1);
     ++on_time_count_;
   } else if (frame.is_fallback || !position->is_fallback) {
     return;

@@ -36,6 +36,10 @@ class ReorderBuffer {
   /// Stores `frame` unless it is late or a copy. With `has_full_sequence`, its wrap count is valid.
   Outcome insert_frame(const VoiceFrame& frame, bool has_full_sequence, const Timing& timing,
                        TimePoint now);
+  /// Stores a frame that `insert_frame` has found late, if the corrected `timing` allows it and no
+  /// frame from its sequence number on has been stored.
+  void retry_frame(const VoiceFrame& frame, bool has_full_sequence, const Timing& timing,
+                   TimePoint now);
   /// Releases the frames that need not wait any longer. Returns whether there were any.
   bool release_frames(TimePoint now);
   /// Returns when a held frame must be released, or `kNever`.
@@ -59,6 +63,7 @@ class ReorderBuffer {
     bool ends_talkspurt = false;
   };
 
+  [[nodiscard]] std::int64_t expand_sequence(const VoiceFrame& frame, bool has_full_sequence) const;
   void store_frame(const VoiceFrame& frame, std::int64_t sequence, const Timing& timing,
                    TimePoint now);
   void drop_expired_frames(TimePoint now);
@@ -67,6 +72,7 @@ class ReorderBuffer {
   CallStats& stats_;
   std::vector<StoredFrame> frames_;  ///< In ascending order of sequence.
   std::int64_t release_limit_ = 0;   ///< Frames below this are released or skipped.
+  std::int64_t store_limit_ = 0;     ///< One more than the highest sequence number ever stored.
   std::int64_t delivery_limit_ = 0;  ///< Frames below this are delivered or counted as missed.
   std::int64_t newest_sequence_ = -1;
   std::int64_t newest_original_sequence_ = -1;  ///< Ignores fallbacks.

@@ -28,6 +28,8 @@ constexpr Duration kMinTimelySlack = 15ms;
 constexpr Duration kMinPackingReportInterval = 200ms;
 // Direct frames that are overdue for longer than a burst of loss may go to a former NAT mapping.
 constexpr Duration kMappingCheckDelay = 60ms;
+// No more can arrive within the slack of the default deadline.
+constexpr std::size_t kMaxRejectedFrameCount = 4;
 // Between two challenges of a clock without bounds, while frames arrive.
 constexpr Duration kMinClockCheckInterval = 80ms;
 // A clock may step unnoticed while no frame arrives for this long.
@@ -70,16 +72,22 @@ void FrameReceiver::record_number(std::uint64_t number, LinkId link) {
     received_bits_ |= 1U << bit;
 }
 
+ReorderBuffer::Timing FrameReceiver::compute_timing(const CallState& call,
+                                                    PeerTime submit_time) const {
+  ReorderBuffer::Timing timing{.submit_time = clock_.to_local_time(submit_time)};
+  timing.expiry_time =
+      timing.submit_time + call.entry.options.deadline - clock_.get_deadline_margin();
+  timing.hold_time = timing.expiry_time - kReleaseLead;
+  return timing;
+}
+
 const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
                                              const RealtimePayload& payload, PeerTime send_time,
                                              Duration link_lead, TimePoint now) {
   CallState* call = calls_.find_call(frame.call);
   if (call == nullptr) return nullptr;
   call->is_accepted = true;
-  ReorderBuffer::Timing timing{.submit_time = clock_.to_local_time(send_time - frame.age)};
-  timing.expiry_time =
-      timing.submit_time + call->entry.options.deadline - clock_.get_deadline_margin();
-  timing.hold_time = timing.expiry_time - kReleaseLead;
+  const ReorderBuffer::Timing timing = compute_timing(*call, send_time - frame.age);
   call->reorder_buffer.set_min_release_time(backlog_end_time_);
   const ReorderBuffer::Outcome outcome =
       call->reorder_buffer.insert_frame(frame, payload.has_full_sequences, timing, now);
@@ -102,6 +110,12 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
   }
   if (clock_.needs_round_trip(timing.expiry_time - now) || clock_.is_drift_critical(slack))
     check_time_ = now;
+  if (now > timing.expiry_time && needs_check()) {
+    if (rejected_frames_.size() == kMaxRejectedFrameCount)
+      rejected_frames_.erase(rejected_frames_.begin());
+    rejected_frames_.push_back({frame, Bytes(frame.payload.begin(), frame.payload.end()),
+                                send_time - frame.age, now, payload.has_full_sequences});
+  }
   feedback_time_ = std::min(feedback_time_, get_report_time(*call));
   return call;
 }
@@ -136,11 +150,24 @@ void FrameReceiver::shorten_deadlines() {
   for (CallState& call : calls_.get_calls()) call.reorder_buffer.shorten_deadline(decrease);
 }
 
+void FrameReceiver::retry_rejected_frames(TimePoint now) {
+  for (RejectedFrame& rejected : std::exchange(rejected_frames_, {})) {
+    CallState* call = calls_.find_call(rejected.frame.call);
+    if (call == nullptr) continue;
+    const ReorderBuffer::Timing timing = compute_timing(*call, rejected.submit_time);
+    // A clock has stepped since the frame's arrival if that seems to precede its submission.
+    if (timing.submit_time > rejected.arrival_time) continue;
+    rejected.frame.payload = rejected.payload;
+    call->reorder_buffer.retry_frame(rejected.frame, rejected.has_full_sequence, timing, now);
+  }
+}
+
 void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimePayload& payload,
                                    PeerTime send_time, std::optional<PathId> reverse_path,
                                    TimePoint now) {
   record_number(packet.content.packet_number, packet.link);
   shorten_deadlines();
+  if (!payload.responses.empty()) retry_rejected_frames(now);
   if (payload.frames.empty()) return;
   if (now - std::exchange(packet_time_, now) > kMinUncheckedGap &&
       !payload.frames.front().has_no_predecessor) {

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <vector>
 
 #include "call_core_v2/packet_builder.h"
 #include "clock/peer_clock.h"
@@ -45,6 +46,19 @@ class FrameReceiver {
     TimePoint time;
   };
 
+  /// A frame that seemed late while the clock awaited a round trip.
+  struct RejectedFrame {
+    VoiceFrame frame;  ///< Its payload is valid only in `payload`.
+    Bytes payload;
+    PeerTime submit_time;
+    TimePoint arrival_time;
+    bool has_full_sequence = false;
+  };
+
+  [[nodiscard]] ReorderBuffer::Timing compute_timing(const CallState& call,
+                                                     PeerTime submit_time) const;
+  /// Delivers those of `rejected_frames_` that are on time after a round trip.
+  void retry_rejected_frames(TimePoint now);
   void record_number(std::uint64_t number, LinkId link);
   /// Returns the call of `frame` if that is its newest.
   const CallState* insert_frame(const VoiceFrame& frame, const RealtimePayload& payload,
@@ -86,6 +100,7 @@ class FrameReceiver {
   TimePoint expiry_origin_ = kDistantPast;     ///< The origin of the peer's clock, less the margin.
   TimePoint packet_time_ = kNever;             ///< Of the last packet with frames, also of a copy.
   TimePoint backlog_end_time_ = kDistantPast;  ///< Until then, frames wait.
+  std::vector<RejectedFrame> rejected_frames_;  ///< Oldest first.
   TimePoint frame_time_ = kDistantPast;
   TimePoint state_timeout_ = kNever;
   TimePoint feedback_time_ = kNever;

@@ -56,9 +56,11 @@ class LinkTable {
   [[nodiscard]] bool is_in_crew() const {
     return has_calls_ && connection_count_ >= kMinCrewPeerCount;
   }
-  /// Returns whether the device has calls, but neither a crew nor a queue that checks could harm.
+  /// Returns whether the device has calls and a link to the pool, but neither a crew nor a queue
+  /// that checks could harm.
   [[nodiscard]] bool has_spare_capacity() const {
     return has_calls_ && !is_in_crew() && !snapshots_.empty() &&
+           find_link(snapshots_.front().id)->monitor.has_reached_pool() &&
            !snapshots_.front().uplink.is_congested && !snapshots_.front().downlink.is_congested;
   }
   /// Returns whether the crew's other phones may still be moving to the preferred link.
