@@ -21,8 +21,8 @@ constexpr Duration kDelayReserve = 25ms;
 constexpr Duration kMaxSiteDelay = 8ms;
 // Behind a longer queue, a request per relay does more harm than a hop that may have failed.
 constexpr Duration kMaxHarmlessQueueDelay = 15ms;
-// A quarter of the time between two requests with pairs of frames.
-constexpr Duration kMinThinLinkDelay = 10ms;
+// With a request for each frame, the link would then be nearly full.
+constexpr Duration kMinThinLinkDelay = 14ms;
 constexpr Duration kTrailingProbeInterval = 1s;
 // The copying relay gets this many times the probes of another home.
 constexpr int kCopyingRelayWeight = 4;

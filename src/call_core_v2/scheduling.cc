@@ -379,6 +379,7 @@ void add_faster_copy(const PathSelection& selection, const PathSnapshot& primary
 /// Returns the part of the deadline that packing leaves unused. The fuller the link, the more a
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
+  if (needs.has_thin_link) return -needs.deadline;
   if (primary.shares_gateway_uplink) return kGatewayPackingReserve;
   if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue)
     return kPackingReserve;
@@ -398,10 +399,10 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   if (needs.is_emergency || has_room || !tuning.pairs_frames ||
       needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
-  Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs);
   // Single frames nearly double the bytes of a fan-out, which would make every listener late.
-  if (needs.has_thin_link && slack >= needs.frame_interval) return 2;
-  slack -= std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
+  if (needs.has_thin_link) return 2;
+  Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
+                   std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
   const bool has_queue = primary.is_congested && needs.has_met_queue &&
