@@ -421,8 +421,9 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
   }
+  const std::uint8_t max_count = primary.kind == PathKind::kLocal ? 2 : kMaxFramesPerPacket;
   return static_cast<std::uint8_t>(
-      std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
+      std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, max_count));
 }
 
 std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamNeeds& needs,

@@ -145,9 +145,13 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
     if (now < expiry_time && (sent_links & get_link_bit(binding->link)) == 0) {
       sent_links |= get_link_bit(binding->link);
       HopLink& hop = *binding->hop;
+      // Frames with a long deadline are still of use when jitter delays the answers.
+      const bool allows_jitter =
+          packet.is_realtime() && packet.delivery.options.allows_long_timeout;
       const bool is_due =
           is_unconfirmed(*binding, now) ||
-          hop.is_answer_due(get_suspension_time(*binding, packet, now), request_time);
+          hop.is_answer_due(get_suspension_time(*binding, packet, now),
+                            request_time + (allows_jitter ? hop.get_extra_rtt() : Duration{}));
       const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
       context.output.send_packet(
           *binding, packet, hop.record_packet(packet.has_media(), requests_report, interval, now),

@@ -67,6 +67,8 @@ class HopLink {
   /// Returns whether the next media must request a report, given that one `is_due` or not.
   [[nodiscard]] bool needs_report(bool is_due, TimePoint now) const;
   [[nodiscard]] bool has_report_timed_out(TimePoint now) const;
+  /// Returns by how much the latest round trip exceeded the base RTT.
+  [[nodiscard]] Duration get_extra_rtt() const { return latest_rtt_ - base_rtt_; }
   /// Returns whether the latest round trip was too fast to have met a queue of `queue_delay`.
   [[nodiscard]] bool contradicts_queue(Duration queue_delay) const;
   /// Returns false if the last proof request is too recent for another.

@@ -42,6 +42,24 @@ class ReorderBufferTest : public ::testing::Test {
   FramePayload storage;
 };
 
+TEST_F(ReorderBufferTest, RetryStoresALateFrameOnceAndNeverBehindAStoredOne) {
+  const auto retry_frame = [this](std::uint8_t sequence) {
+    const Bytes payload{sequence};
+    buffer.retry_frame({.sequence = sequence, .payload = payload}, /*has_full_sequence=*/false,
+                       {TimePoint(200ms), TimePoint(300ms), TimePoint(200ms)}, TimePoint(210ms));
+  };
+  for (const int sequence : {0, 1, 2}) insert_frame(sequence, TimePoint(200ms));
+  EXPECT_THAT(take_sequences(TimePoint(200ms)), IsEmpty());
+  retry_frame(1);
+  retry_frame(2);
+  buffer.release_frames(TimePoint(210ms));
+  EXPECT_THAT(take_sequences(TimePoint(210ms)), ElementsAre(1, 2));
+  retry_frame(0);
+  retry_frame(2);
+  buffer.release_frames(TimePoint(210ms));
+  EXPECT_THAT(take_sequences(TimePoint(210ms)), IsEmpty());
+}
+
 TEST_F(ReorderBufferTest, ShorterDeadlineAppliesToFramesThatAwaitTheirRelease) {
   buffer.set_min_release_time(TimePoint(92ms));
   insert_frame(0, TimePoint(80ms));

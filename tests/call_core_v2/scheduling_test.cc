@@ -252,6 +252,15 @@ TEST_F(SelectPathsTest, WorkingDirectPathYieldsOnlyToARelayThatHasAnswered) {
   EXPECT_EQ(plan_.primary, kWifiFirstRelay);
 }
 
+TEST_F(SelectPathsTest, AnswerOnAPathBeyondTheDeadlineDoesNotEndARecovery) {
+  get_path(kLteSecondRelay).base_delay = 120ms;
+  suspect_primary();
+  update_plan();
+  record_answer(kLteSecondRelay, kNow + 50ms);
+  update_plan();
+  EXPECT_EQ(plan_.primary, kWifiFirstRelay);
+}
+
 TEST(SelectEncodingTest, PairsThenShrinksThenPacksThree) {
   struct Row {
     float level;

@@ -318,6 +318,14 @@ TEST(FieldTest, CallOutlivesAPoolOutage) {
   run.expect_one_connection();
 }
 
+TEST(FieldTest, SilentCallThatHasJustMovedOutlivesThePool) {
+  EXPECT_LE(find_longest_gap({"populations.phone.links=['lte']", "voice.start_s=13",
+                              make_fault("a", "link_failure",
+                                         "start_s=10, duration_s=0.1, has_new_address=true"),
+                              "faults.b={type='server_crash', count=3, start_s=12}"}),
+            kMaxGap);
+}
+
 TEST(FieldTest, MeshNeedsNoServer) {
   const FieldRun run({"links.mesh={kind='mesh', rate_mbit_s=10}",
                       "populations.phone.links=['mesh']", kTransfer,
