@@ -11,6 +11,8 @@ namespace {
 constexpr double kMinRate = 1000;
 /// The rate while voice lacks capacity, 2 kbit/s. The thinnest links carry one call and no more.
 constexpr double kTrickleRate = 250;
+/// 64 kbit/s, the rate of about one call.
+constexpr double kCallRate = 8000;
 /// Below 150 kbit/s, even a small packet delays a frame by more than its interval.
 constexpr double kThinTransmissionDelay = 0.022;
 /// No call fits a longer round trip.
@@ -18,7 +20,11 @@ constexpr double kMaxVoiceRtt = 0.220;
 /// What acknowledgements add to the round trip, and the filter of the queue to that.
 constexpr double kAcknowledgementDelay = 0.005;
 constexpr double kFilterDelay = 0.020;
+/// Delayed acknowledgements need a window of a few packets, but not those of sparse packets.
 constexpr double kMinWindowPacketCount = 4;
+constexpr double kRatePerWindowPacket = 4000;
+/// The part of a slow link that a file takes at first, and the most beside a silent call.
+constexpr double kSlowLinkShare = 0.3;
 /// The most that an allowance takes from a sender, 8 Mbit/s: the rate of over a hundred calls.
 constexpr double kMaxAllowanceDecrease = 1'000'000;
 /// A slower sender, below 2 Mbit/s, may be one of many on its link, and grows more slowly.
@@ -111,7 +117,7 @@ constexpr double kLevelRoundCount = 3;
 constexpr double kLevelDelayCount = 10;
 /// Loss in a longer queue is its overflow, and no policer or route.
 constexpr double kLongQueueDelay = 0.030;
-/// After a policer, the growth is this much slower for this many rounds.
+/// After a policer, the growth is this much slower for this many rounds, or longer beside calls.
 constexpr double kPolicedGrowthRatio = 0.125;
 constexpr double kPolicedRoundCount = 30;
 /// The startup has grown by about this factor until the loss shows.
@@ -124,10 +130,9 @@ constexpr double kHeadroomRatio = 0.6;
 constexpr double kMaxHeadroom = 175'000;
 /// Voice needs this long to return to its full bitrate and its copies after a queue.
 constexpr double kHeadroomDuration = 20;
-/// Meanwhile the rate grows by this part per second, plus this slope from `kMinHeadroomRate` on.
+/// Meanwhile the rate grows by this part per second, plus this slope from `kCallRate` on.
 constexpr double kHeadroomGrowth = 0.02;
 constexpr double kHeadroomSlope = 500;
-constexpr double kMinHeadroomRate = 8000;
 /// The devices of a failed tower move within this time.
 constexpr double kMoveDuration = 4;
 /// Their calls need this many round trips to arrive, and their queue to show.
@@ -193,9 +198,13 @@ void FileCongestionController::handle_move(TimePoint move_time) {
   competition_ = {};
 }
 
-void FileCongestionController::handle_packet_pair(Duration rtt_difference,
+void FileCongestionController::handle_packet_pair(Duration probe_rtt, Duration rtt,
                                                   std::size_t packet_size) {
-  meter_.add_packet_pair(rtt_difference, kSmallPacketSize / static_cast<double>(packet_size));
+  meter_.add_packet_pair(probe_rtt, rtt, kSmallPacketSize / static_cast<double>(packet_size));
+  if (!is_link_slow() || !setting_.is_starting) return;
+  // The startup would overshoot a slow link by far more than a frame can wait.
+  setting_.rate = std::clamp(kSlowLinkShare * kSmallPacketSize / meter_.get_transmission_delay(),
+                             kMinRate, std::max(setting_.rate, kMinRate));
 }
 
 void FileCongestionController::handle_sample(const Sample& sample, TimePoint now) {
@@ -330,7 +339,7 @@ void FileCongestionController::increase_rate(double elapsed_time, TimePoint now)
       std::min(elapsed_time / delay, setting_.is_starting ? 1 : kMaxRoundCount);
   double growth = 0;
   if (now < setting_.headroom_end_time && !setting_.is_starting) {
-    growth = (kHeadroomGrowth + kHeadroomSlope / std::max(setting_.rate, kMinHeadroomRate)) * delay;
+    growth = (kHeadroomGrowth + kHeadroomSlope / std::max(setting_.rate, kCallRate)) * delay;
   } else {
     const double growth_delay =
         setting_.is_starting ? get_startup_growth_delay(now) : get_probing_growth_delay();
@@ -363,8 +372,11 @@ void FileCongestionController::handle_packet_result(TimePoint send_time, bool is
   if (!loss_ratio) return;
   const double overshoot = std::exchange(setting_.is_starting, false) ? kStartupOvershoot : 1;
   const double factor = std::max(1 - *loss_ratio, 0.5) * (1 - kMinDecrease) / overshoot;
-  setting_.rate = std::max(setting_.rate * factor, kMinRate);
-  setting_.quiet_round_count = -kPolicedRoundCount;
+  // A policer shows no queue before it drops frames, so a talkspurt needs its room in advance.
+  const double reserve = conditions_.serves_calls ? kCallRate : 0;
+  setting_.rate = std::max(setting_.rate * factor - reserve, kMinRate);
+  setting_.quiet_round_count =
+      conditions_.serves_calls ? -kHeadroomDuration / get_feedback_delay() : -kPolicedRoundCount;
   loss_time_ = now;
 }
 
@@ -376,10 +388,11 @@ double FileCongestionController::get_target_rate() const {
   double rate = competition_.get_rate().value_or(setting_.rate);
   rate = std::min(rate, conditions_.ceiling.value_or(rate));
   // A frame waits behind a whole packet, so the slower the link, the more of it must stay idle.
-  const double delay = meter_.get_transmission_delay();
-  if (conditions_.has_voice && delay > FileQueueMeter::kMinTransmissionDelay) {
-    const double max_rate = kSmallPacketSize / delay * (1 - delay / kThinTransmissionDelay);
-    rate = std::min(rate, std::max(max_rate, kTrickleRate));
+  if (conditions_.serves_calls && is_link_slow()) {
+    const double delay = meter_.get_transmission_delay();
+    const double share =
+        std::max(1 - delay / kThinTransmissionDelay, conditions_.has_voice ? 0 : kSlowLinkShare);
+    rate = std::min(rate, std::max(share * kSmallPacketSize / delay, kTrickleRate));
   }
   return std::clamp(conditions_.allowance.value_or(rate), rate - kMaxAllowanceDecrease, rate);
 }
@@ -401,20 +414,20 @@ double FileCongestionController::get_pacing_rate(TimePoint now) const {
 }
 
 double FileCongestionController::get_window(std::size_t packet_size) const {
-  // Beside calls, one packet must show first that the link is not thin.
-  if (!meter_.has_sample()) {
-    return conditions_.serves_calls || is_link_thin()
-               ? 1
-               : setting_.rate * std::max(get_round_time(), kMinInitialTime);
-  }
+  // One packet must show first that the link is not slow, unless no call fits the path anyway.
+  if (!meter_.has_sample())
+    return get_spare_delay() > kMaxVoiceRtt ? setting_.rate * get_round_time() : 1;
   const double time = competition_.get_rate() ? 2 * competition_.get_rtt()
                                               : get_round_time() + kAcknowledgementDelay +
                                                     get_threshold() + meter_.get_return_delay();
-  return std::max(competition_.get_rate().value_or(setting_.rate) * time,
-                  static_cast<double>(packet_size) * (is_link_thin() ? 1 : kMinWindowPacketCount));
+  const double rate = competition_.get_rate().value_or(setting_.rate);
+  const double packet_count =
+      is_link_thin() ? 1 : std::clamp(rate / kRatePerWindowPacket, 1.0, kMinWindowPacketCount);
+  return std::max(rate * time, static_cast<double>(packet_size) * packet_count);
 }
 
 double FileCongestionController::get_startup_growth_delay(TimePoint now) const {
+  if (is_link_slow()) return kMinGrowthDelay;
   double delay = kStartupDelay;
   if (conditions_.serves_calls) {
     delay = std::max(kSlackRatio * (kSlackRtt - get_round_time()),
@@ -453,14 +466,14 @@ double FileCongestionController::get_crowd_weight() const {
 
 double FileCongestionController::get_tolerated_stall_delay() const {
   const double delay = meter_.get_stall_delay();
-  if (conditions_.is_link_shared) return 0;
+  if (conditions_.is_link_shared || is_link_slow()) return 0;
   if (conditions_.serves_calls)
     return kCallStallRatio * std::max(delay - FileQueueMeter::kMinRadioStallDelay, 0.0);
   return conditions_.has_own_queue ? delay : kSharedStallRatio * delay;
 }
 
 double FileCongestionController::get_stall_count() const {
-  if (setting_.is_starting) return 0;
+  if (setting_.is_starting || is_link_slow()) return 0;
   if (conditions_.serves_calls) return kCallStallCount;
   return conditions_.has_own_queue ? kOwnQueueStallCount : kStallCount;
 }
@@ -476,6 +489,10 @@ double FileCongestionController::get_move_headroom_duration() const {
   return conditions_.serves_calls ? kMoveDuration : 0;
 }
 
+bool FileCongestionController::is_link_slow() const {
+  return meter_.get_transmission_delay() > FileQueueMeter::kMinTransmissionDelay;
+}
+
 bool FileCongestionController::is_link_thin() const {
   return meter_.get_transmission_delay() > kThinTransmissionDelay;
 }
@@ -484,7 +501,8 @@ double FileCongestionController::get_threshold() const {
   double noise_ratio = std::max(1 - setting_.rate / kMaxTolerantRate, 0.0);
   // Without voice of its own, a device would not notice that calls lack capacity.
   if (!conditions_.serves_calls && !conditions_.has_own_queue) noise_ratio *= kSharedStallRatio;
-  if (conditions_.is_link_shared) noise_ratio = 0;
+  // On a slow link, the noise is the transmission of other packets.
+  if (conditions_.is_link_shared || is_link_slow()) noise_ratio = 0;
   return meter_.get_threshold() + extra_queue_delay_ + noise_ratio * meter_.get_noise_delay();
 }
 

@@ -55,8 +55,8 @@ class FileCongestionController {
   /// queue shows them. Has no effect if that move is known.
   void handle_move(TimePoint move_time);
   void handle_sample(const Sample& sample, TimePoint now);
-  /// Records how much longer the RTT of a packet was than that of an empty probe right before it.
-  void handle_packet_pair(Duration rtt_difference, std::size_t packet_size);
+  /// Records the RTTs of an empty probe and of the packet right behind it.
+  void handle_packet_pair(Duration probe_rtt, Duration rtt, std::size_t packet_size);
   /// Records the fate of a packet that was sent at `send_time`, in the order of sending.
   void handle_packet_result(TimePoint send_time, bool is_lost, TimePoint now);
 
@@ -64,6 +64,7 @@ class FileCongestionController {
   [[nodiscard]] bool needs_packet_pair() const {
     return !conditions_.is_link_shared && meter_.needs_packet_pair();
   }
+  [[nodiscard]] bool has_sample() const { return meter_.has_sample(); }
   /// Returns whether voice leaves room only for a trickle, on all paths of the link together.
   [[nodiscard]] bool is_trickling(TimePoint now) const;
   /// Returns the rate for an empty queue.
@@ -129,6 +130,8 @@ class FileCongestionController {
   /// Returns whether calls can keep their bitrate on the link, if the file leaves them headroom.
   [[nodiscard]] bool needs_headroom(TimePoint now) const;
   [[nodiscard]] double get_move_headroom_duration() const;
+  /// Return whether a small packet delays a frame noticeably, and by more than its interval.
+  [[nodiscard]] bool is_link_slow() const;
   [[nodiscard]] bool is_link_thin() const;
   [[nodiscard]] double get_threshold() const;
   /// Returns the time from sending a packet to its acknowledgement, without queues.

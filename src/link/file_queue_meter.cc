@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace roamlink {
@@ -11,6 +12,11 @@ namespace {
 constexpr Duration kRttTolerance = 14ms;
 /// The error of the idle RTT, and the jitter in the least of a few RTTs.
 constexpr double kIdleRttTolerance = 0.006;
+/// A packet's RTT may exceed the least of a probe by this much less than its transmission time.
+constexpr double kPairTolerance = 0.003;
+/// A new path measures this many pairs, among its first samples.
+constexpr unsigned kMinPairCount = 3;
+constexpr std::uint64_t kMaxInitialSampleCount = 32;
 /// A standing queue has delayed at least this many samples in a row.
 constexpr std::uint64_t kMinSampleCount = 3;
 /// A smaller rise of the delay between two samples is jitter or a queue.
@@ -102,16 +108,20 @@ void FileQueueMeter::update_stall(double delay, TimePoint send_time, TimePoint n
   spike_delay_ = std::max(spike_delay_, stall_delay_);
 }
 
-void FileQueueMeter::add_packet_pair(Duration rtt_difference, double size_ratio) {
-  const double delay = std::max(to_seconds(rtt_difference), 0.0);
-  is_transmission_confirmed_ = pair_delay_.has_value();
-  transmission_delay_ = std::min(delay, std::exchange(pair_delay_, delay).value_or(delay));
+void FileQueueMeter::add_packet_pair(Duration probe_rtt, Duration rtt, double size_ratio) {
+  const double delay = std::max(to_seconds(rtt - probe_rtt), 0.0);
+  probe_rtt_ = std::min(to_seconds(probe_rtt), pair_count_ == 0 ? to_seconds(rtt) : probe_rtt_);
+  if (pair_count_++ == 0) pair_delays_.fill(delay);
+  // The median, since jitter and a relay's hold both stretch and compress a pair.
+  const auto [low, high] = std::minmax(pair_delays_[0], pair_delays_[1]);
+  transmission_delay_ = pair_count_ == 2 ? std::midpoint(delay, low) : std::clamp(delay, low, high);
+  pair_delays_ = {delay, pair_delays_[0]};
   size_ratio_ = size_ratio;
 }
 
 bool FileQueueMeter::needs_packet_pair() const {
-  return !has_sample() || get_standing_delay() > std::max(kMinTransmissionDelay, get_threshold()) ||
-         (!is_transmission_confirmed_ && transmission_delay_ > kMinTransmissionDelay);
+  return (pair_count_ < kMinPairCount && delays_.back().index < kMaxInitialSampleCount) ||
+         get_standing_delay() > std::max(kMinTransmissionDelay, get_threshold());
 }
 
 double FileQueueMeter::get_noise_delay() const {

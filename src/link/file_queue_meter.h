@@ -1,9 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <optional>
 
 #include "base/time_util.h"
 #include "link/file_queue_threshold.h"
@@ -38,9 +38,9 @@ class FileQueueMeter {
   /// After a stall, a queue stands only once it has lasted for a round trip plus `stall_count`
   /// times the stall delay. With a `stall_count` of 0, a few samples always suffice.
   void add_sample(const Sample& sample, double stall_count, TimePoint now);
-  /// Records how much longer the RTT of a packet was than that of an empty probe right before it.
+  /// Records the RTTs of an empty probe and of the packet right behind it.
   /// `size_ratio` is `kSmallPacketSize` over the packet's size.
-  void add_packet_pair(Duration rtt_difference, double size_ratio);
+  void add_packet_pair(Duration probe_rtt, Duration rtt, double size_ratio);
   /// Takes the standing queue for a longer route, until a packet is faster.
   void adopt_longer_route() { route_delay_ = delays_.front().delay; }
 
@@ -99,11 +99,12 @@ class FileQueueMeter {
   double stall_delay_ = 0;
   bool is_stalled_ = false;
   TimePoint stall_time_ = kDistantPast;
-  /// The least of the last two packet pairs, for the size of the last one.
+  /// From the last packet pairs, for the size of the last one.
   double transmission_delay_ = 0;
   double size_ratio_ = 1;
-  std::optional<double> pair_delay_;  ///< Of the last pair.
-  bool is_transmission_confirmed_ = false;
+  std::array<double, 2> pair_delays_{};  ///< Newest first.
+  unsigned pair_count_ = 0;
+  double probe_rtt_ = 0;  ///< The least.
 };
 
 }  // namespace roamlink

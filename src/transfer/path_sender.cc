@@ -117,7 +117,8 @@ void PathSender::verify_path(TimePoint now) {
 std::size_t PathSender::choose_packet_size(TimePoint now) {
   const double rate = get_pacing_rate(now);
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
-  if (rate > kFullPacketRate) sends_small_packets_ = false;
+  if (rate > kFullPacketRate && (legacy_controller_ || controller_.has_sample()))
+    sends_small_packets_ = false;
   return sends_small_packets_ ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
                               : mtu_.get_probe_size(now).value_or(mtu_.get_confirmed_size());
 }
@@ -239,7 +240,7 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
     probe_send_time_ = packet.send_time;
     probe_rtt_ = rtt;
   } else if (packet.send_time == probe_send_time_) {
-    controller_.handle_packet_pair(rtt - probe_rtt_, packet.size);
+    controller_.handle_packet_pair(probe_rtt_, rtt, packet.size);
   }
   if (!packet.has_regular_size) return estimate_.add_rtt_sample(rtt, now);
   const Duration transit_time = transit_meter_.measure_transit(
