@@ -117,6 +117,8 @@ constexpr double kLevelRoundCount = 3;
 constexpr double kLevelDelayCount = 10;
 /// Loss in a longer queue is its overflow, and no policer or route.
 constexpr double kLongQueueDelay = 0.030;
+/// Random loss rarely takes this many sparse packets in a row.
+constexpr unsigned kMinSparseLossCount = 3;
 /// After a policer, the growth is this much slower for this many rounds, or longer beside calls.
 constexpr double kPolicedGrowthRatio = 0.125;
 constexpr double kPolicedRoundCount = 30;
@@ -327,10 +329,13 @@ bool FileCongestionController::detect_longer_route(const Sample& sample, LevelPe
 
 bool FileCongestionController::is_false_queue(const Sample& sample,
                                               const QueuePeriod& queue) const {
+  if (conditions_.is_link_shared) return false;
+  const double age = to_seconds(sample.send_time - queue.start_time);
+  if (age < 0 && queue.max_delay < kMaxJitterRatio * get_threshold()) return true;
   // Only the startup takes a stall for a queue at all.
-  const double stall_delay = queue.previous_setting.is_starting ? meter_.get_stall_delay() : 0;
-  return !conditions_.is_link_shared && sample.send_time < queue.start_time &&
-         queue.max_delay < kMaxJitterRatio * get_threshold() + stall_delay;
+  return queue.previous_setting.is_starting && !is_link_slow() && age < get_feedback_delay() &&
+         queue.max_delay < kMaxJitterRatio * (get_threshold() + meter_.get_stall_delay()) &&
+         meter_.get_stall_delay() > FileQueueMeter::kMinRadioStallDelay;
 }
 
 void FileCongestionController::increase_rate(double elapsed_time, TimePoint now) {
@@ -364,6 +369,13 @@ void FileCongestionController::handle_packet_result(TimePoint send_time, bool is
   if (competition_.get_rate()) {
     if (is_lost) competition_.handle_loss(send_time, now);
     return;
+  }
+  // A slow sender has too few packets for PolicerDetector, and no samples while it loses all.
+  loss_count_ = is_lost ? loss_count_ + 1 : 0;
+  if (setting_.rate < 2 * kCallRate && loss_count_ >= kMinSparseLossCount) {
+    setting_.rate = std::max(setting_.rate / 2, kMinRate);
+    setting_.is_starting = false;
+    loss_count_ = 0;
   }
   // A full queue is level too.
   if (is_lost && queue_ && meter_.get_standing_delay() > 2 * kLongQueueDelay) queue_->level = {};
@@ -414,9 +426,8 @@ double FileCongestionController::get_pacing_rate(TimePoint now) const {
 }
 
 double FileCongestionController::get_window(std::size_t packet_size) const {
-  // One packet must show first that the link is not slow, unless no call fits the path anyway.
-  if (!meter_.has_sample())
-    return get_spare_delay() > kMaxVoiceRtt ? setting_.rate * get_round_time() : 1;
+  // One packet must show first that the link is not slow.
+  if (!meter_.has_sample()) return 1;
   const double time = competition_.get_rate() ? 2 * competition_.get_rtt()
                                               : get_round_time() + kAcknowledgementDelay +
                                                     get_threshold() + meter_.get_return_delay();
@@ -521,7 +532,7 @@ double FileCongestionController::get_spare_delay() const {
 double FileCongestionController::get_initial_rate(TimePoint now) const {
   const double time = get_round_time();
   if (conditions_.serves_calls || to_seconds(now - move_time_) < kMoveDuration)
-    return kCautiousInitialWindow / std::clamp(time, kMaxVoiceRtt / 4, kMaxVoiceRtt / 2);
+    return kCautiousInitialWindow / std::max(time, kMaxVoiceRtt / 4);
   return (time > kMaxVoiceRtt ? kDistantInitialWindow : kInitialWindow) /
          std::max(time, kMinInitialTime);
 }

@@ -154,6 +154,7 @@ class FileCongestionController {
   double max_delivery_rate_ = 0;  ///< Decays with time.
   TimePoint sample_time_ = kDistantPast;
   TimePoint loss_time_ = kDistantPast;  ///< The loss of earlier packets is accounted for.
+  unsigned loss_count_ = 0;             ///< Of consecutive packets.
   TimePoint trickle_end_time_ = kDistantPast;
 };
 
