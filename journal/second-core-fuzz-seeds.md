@@ -46,8 +46,8 @@ deadline, where the transmission time on the return direction biases the listene
 
 Other attempts:
 
-- **Packing beyond the slack only in a crew.** It repaired 7 field seeds, but the gaps of `crew_fills_tower` rose from a median of 440 to 1,660 ms, because its phones have one peer each.
-- **Never packing beyond the slack.** `peak_half_capacity` fell from 0.919 to 0.895 on time (scale 0.0125, six seeds).
+- **Packing beyond the slack only in a crew.** The longest gaps of `crew_fills_tower` rose from a median of 440 to 1,660 ms, because its phones have one peer each.
+- **Never packing beyond the slack.** It repaired 7 field seeds, but `peak_half_capacity` fell from 0.919 to 0.895 on time (scale 0.0125, six seeds).
 - **No late frames as measurements while a timely direct path is suspended.** On time 0.9125 against 0.9114 in `stalls_after_failover`, with three times the violations. Commit 9e0df17d.
 
 ## Open

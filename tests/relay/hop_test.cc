@@ -122,6 +122,19 @@ TEST_F(HopTest, StartsOnTheTwoBestLinksAndKeepsToThePreferredOneAfterAReport) {
   EXPECT_FALSE(links_[kWifi].trailer->fields.requests_report);
 }
 
+TEST_F(HopTest, AsksForAProofInsteadOfReportingAQueueThatTheRoundTripContradicts) {
+  confirm_links();
+  send_voice();
+  report_.status.queue_delay = 100ms;
+  EXPECT_THAT(report_link(kWifi).proof_requests, ElementsAre(kWifi));
+  flow_.fields.requests_report = true;
+  EXPECT_EQ(send_voice().report.value().listener.value().queue_delay, 0ms);
+
+  links_[kWifi].trailer_time = now_ += 100ms;
+  EXPECT_THAT(report_link(kWifi).proof_requests, IsEmpty());
+  EXPECT_EQ(send_voice().report.value().listener.value().queue_delay, 100ms);
+}
+
 TEST_F(HopTest, StartsOnBothLinksAgainAfterAShortPause) {
   confirm_links();
   flow_.fields.interval = {};
