@@ -16,3 +16,5 @@
   23 with either attempt.
 - **Not tried:** Acknowledging through the relay that the packet came from; counting answered challenges in `choose_paths`.
 - **Test:** `tests/known_issues/test_files_metered_after_relay_crash.py`, expected to fail.
+- **On the second call core:** the test passes; see [file-controller.md](file-controller.md).
+  A receiver that gets two probes in a row through a relay moves its acknowledgements to another relay.

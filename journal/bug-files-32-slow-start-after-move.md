@@ -6,3 +6,4 @@
   --scale 0.0125` over 16 seeds, `slow_resume` violations of calls rose from 139 to 404. That is worse than a slow file, so it was undone.
   Ending the restraint 3 s after the move passes the test too, but raised them from 134 to 268 over 24 seeds, and was undone.
 - **Test:** `tests/known_issues/test_files_slow_start_after_address_change.py`.
+- **On the second call core:** the test passes; see [file-controller.md](file-controller.md).

@@ -7,3 +7,4 @@
   tell TCP's queue from that of other phones' calls: on a link that those fill, their loss rose from 1.5% to 12.5% in the
   testbed. Ten senders also kept a queue of 99 ms after the TCP flow had ended, instead of 15. It was undone too.
 - **Test:** `tests/known_issues/test_history_known10_file_beside_cubic.py`.
+- **On the second call core:** the test passes; see [file-controller.md](file-controller.md).

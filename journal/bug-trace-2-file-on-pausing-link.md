@@ -7,3 +7,4 @@
   [uplink-1](bug-uplink-1-stall-margin.md) removed the margin for stalls, because it made other phones' calls late.
 - **Fix:** None; uplink-1 has the attempt with a smaller margin. A sender cannot see the calls of other phones.
 - **Test:** `test_file_uses_the_capacity_between_uplink_pauses` in `tests/known_issues/test_pausing_cellular_link.py`.
+- **On the second call core:** the test passes; see [file-controller.md](file-controller.md).

@@ -5,6 +5,8 @@ different tables do not compare.
 
 ## Files
 
+[file-controller.md](file-controller.md) has since replaced the rules for a device with fewer than three peers.
+
 **Problem.** The design caps every file by its link's allowance, which loses 30 to 75% at each delayed packet and regains 40 kbit/s per
 second. That protects the calls of a cell. But a file beside one call on a link of its own had a utilization of 0.02 to 0.58, where the
 first core has 0.93: the controller's own probing delays a packet, and the allowance never recovers.
