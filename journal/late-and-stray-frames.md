@@ -71,3 +71,16 @@ A step of *s* at the speaker subtracts *s* from every inbound delay that the lis
 ## Frame packets
 
 Finding 9 of [call-core-design.md](call-core-design.md) asked to send the refusal of frame packets at once. It is now announced at half of the limit instead, so ordinary feedback carries it before any frame is refused.
+
+## On fresh seeds
+
+| Runs | Violations of safety |
+|---|---|
+| 3,100 fuzz seeds without steps | None |
+| 3,001 with hidden steps, half of them with thin or shared links | 5 seeds with late frames and 1 with stray media, all on such links |
+| 20 seeds of `peak_overload`; 4 each of `peak_overload_fixed` and `peak_nat_rebind` | None |
+| 8 seeds of `peak_half_capacity` | Late frames in 6007: one round trip matched a stale report of an outbound queue |
+| One seed of 12 other peaks | One frame 0.4 ms late in `peak_asymmetric`, 6201: a link had become 10 ms faster, and its path kept the former base delay |
+
+Three of the five late seeds were traced: in each, a queue or a rise of the delay hid the step. In seed 3800965, a file went to an address's new owner for 395 ms over a direct path whose every measured RTT exceeded 220 ms.
+P1 allows that, but the checker estimates the RTT from the forward direction alone.
