@@ -12,9 +12,13 @@ namespace {
 
 // A longer pause than any codec's frame starts a new talkspurt.
 constexpr Duration kMinPause = 200ms;
-// A talkspurt that is older at the start of a shortage yields only if the shortage lasts.
-constexpr Duration kMaxNewTalkspurtAge = 2500ms;
-constexpr Duration kPreemptionDelay = 1s;
+// Covers the first reports of the speaker's uplink and the listener's downlink.
+constexpr Duration kMaxNewTalkspurtAge = 400ms;
+// The refusals per second of a talkspurt in the deepest shortage.
+constexpr double kNewRefusalRate = 50;
+constexpr double kEstablishedRefusalRate = 5;
+// A first frame bears the risk of this time, so that a known shortage usually refuses it at once.
+constexpr Duration kFirstFrameExposure = 100ms;
 // Most shortages are brief, so a talkspurt's first refusal is too. Each further one doubles it.
 // One queue refuses many talkspurts at once, so each lasts up to twice as long at random.
 constexpr Duration kMinRefusalDuration = 1s;
@@ -24,33 +28,33 @@ float draw_unit(RandomSource& random) {
   return static_cast<float>(generate_random<std::uint16_t>(random)) / (UINT16_MAX + 1);
 }
 
-/// Returns the level below which a talkspurt of `rank` yields: for a low priority in the first
-/// third of the shortage's range, and for a high one in the last.
-float get_refusal_level(float rank, CallPriority priority) {
-  if (priority == CallPriority::kLow) return kMinLevel * rank / 3;
-  if (priority == CallPriority::kHigh) return kMinLevel * (2 + rank) / 3;
-  return kMinLevel * rank;
+/// Returns the shortage, from 0 to 1, that a call of `priority` yields to. For a low priority it is
+/// complete within the first third of the range, and for a high one it starts in the last.
+double get_shortage(float level, CallPriority priority) {
+  const double depth = level / kMinLevel;
+  if (priority == CallPriority::kEmergency) return 0;
+  if (priority == CallPriority::kLow) return std::clamp(3 * depth, 0., 1.);
+  return std::max(priority == CallPriority::kHigh ? 3 * depth - 2 : depth, 0.);
 }
 
 }  // namespace
 
 bool Admission::admit_frame(float level, CallPriority priority, RandomSource& random,
                             TimePoint now) {
-  const bool has_paused = now - std::exchange(frame_time_, now) >= kMinPause;
-  if (has_paused) refusal_duration_ = {};
-  if (has_paused || now >= refusal_end_time_) {
+  const Duration interval = now - std::exchange(frame_time_, now);
+  if (interval >= kMinPause) refusal_duration_ = {};
+  const bool is_first = interval >= kMinPause || now >= refusal_end_time_;
+  if (is_first) {
     talkspurt_time_ = now;
-    shortage_time_ = refusal_end_time_ = kNever;
-    rank_ = draw_unit(random);
+    refusal_end_time_ = kNever;
   }
   if (refusal_end_time_ != kNever) return false;
-  shortage_time_ = level < 0 ? std::min(shortage_time_, now) : kNever;
-  if (priority == CallPriority::kEmergency || level >= get_refusal_level(rank_, priority))
-    return true;
-  if (shortage_time_ - talkspurt_time_ >= kMaxNewTalkspurtAge &&
-      now - shortage_time_ < kPreemptionDelay) {
-    return true;
-  }
+  const double shortage = get_shortage(level, priority);
+  if (shortage == 0) return true;
+  const double rate =
+      now - talkspurt_time_ < kMaxNewTalkspurtAge ? kNewRefusalRate : kEstablishedRefusalRate;
+  const Duration exposure = is_first ? kFirstFrameExposure : interval;
+  if (draw_unit(random) >= shortage * rate * to_seconds(exposure)) return true;
   refusal_duration_ = std::clamp(2 * refusal_duration_, kMinRefusalDuration, kMaxRefusalDuration);
   refusal_end_time_ =
       now + std::chrono::duration_cast<Duration>((1 + draw_unit(random)) * refusal_duration_);

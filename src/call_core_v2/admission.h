@@ -8,8 +8,8 @@ namespace roamlink::v2 {
 
 /// Decides whether the talkspurts of one call may be sent while its path has a shortage.
 ///
-/// Senders cannot see each other, so each talkspurt draws a rank: the deeper the shortage, the more
-/// of them yield. Lower priorities and younger talkspurts yield first. Emergency calls never do.
+/// Senders cannot see each other, so each yields at random, at a rate that grows with the depth of
+/// the shortage. Lower priorities and new talkspurts yield first. Emergency calls never do.
 class Admission {
  public:
   /// Returns whether the frame that is submitted at `now`, on a path of `level`, may be sent.
@@ -20,11 +20,9 @@ class Admission {
 
  private:
   TimePoint frame_time_ = kDistantPast;
-  TimePoint talkspurt_time_ = kDistantPast;
-  TimePoint shortage_time_ = kNever;     ///< Since when the level has been below 0.
-  TimePoint refusal_end_time_ = kNever;  ///< `kNever` unless the talkspurt is refused.
-  Duration refusal_duration_{};          ///< The least of the talkspurt's last refusal.
-  float rank_ = 0;                       ///< From 0 to 1. The lower, the sooner it yields.
+  TimePoint talkspurt_time_ = kDistantPast;  ///< Or the end of the talkspurt's last refusal.
+  TimePoint refusal_end_time_ = kNever;      ///< `kNever` unless the talkspurt is refused.
+  Duration refusal_duration_{};              ///< The least of the talkspurt's last refusal.
 };
 
 }  // namespace roamlink::v2

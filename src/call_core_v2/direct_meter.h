@@ -43,7 +43,7 @@ class DirectMeter {
   /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue
   /// is learned a round trip late.
   static constexpr LinkEstimator::Rules kRules{
-      .max_congestion_duration = 2s, .shortage_entry_delay = 600ms, .min_voice_duration = {}};
+      .max_congestion_duration = 2s, .saturation_delay = 600ms, .min_voice_duration = {}};
 
   LinkEstimator estimator_{kRules};
   Duration route_delay_{};

@@ -20,6 +20,9 @@ constexpr Duration kMaxRouteStep = 100ms;
 constexpr Duration kCrowdDuration = 10s;
 // On a link without voice, a delay that every proof has met for this long is a longer route.
 constexpr Duration kMinProofStepDuration = 20s;
+// The base RTT of a new link is presumed to exceed that of the crowd's previous link by at most
+// this.
+constexpr Duration kMaxBaseRttRise = 20ms;
 // For the timers of the sender's application and of the relay.
 constexpr Duration kTimerMargin = 4ms;
 // A sleeping radio needs this long to send its first packet.
@@ -223,6 +226,16 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
 }
 
 void LinkMonitor::handle_reachability(const LinkReachability& reachability) {
+  const Duration min_rtt = reachability.min_server_rtt;
+  hidden_queue_ = std::max(min_rtt - max_home_rtt_.value_or(min_rtt), Duration{});
+  if (hidden_queue_ == Duration{}) return apply_reachability(reachability);
+  LinkReachability corrected = reachability;
+  corrected.min_server_rtt -= hidden_queue_;
+  corrected.queueing_delay += hidden_queue_;
+  apply_reachability(corrected);
+}
+
+void LinkMonitor::apply_reachability(const LinkReachability& reachability) {
   is_responsive_ = reachability.is_responsive;
   min_downlink_queue_ = reachability.min_downlink_queue;
   proof_queue_delay_ = reachability.queueing_delay;
@@ -241,9 +254,9 @@ void LinkMonitor::handle_proof(const LinkReachability& reachability) {
   if (!health_.has_timeout()) poll_time_ = kNever;
   route_rtt_ = std::clamp(reachability.queueing_delay, Duration{}, route_rtt_);
   adopt_route_of_proofs(reachability.queueing_delay);
-  if (home_rtt_) {
-    const Duration queue_delay = reachability.queueing_delay - route_rtt_;
-    update_backlog(queue_delay, proof_time_ + *home_rtt_ + queue_delay);
+  if (reachability.server_rtt) {
+    update_backlog(reachability.queueing_delay - route_rtt_,
+                   proof_time_ + reachability.min_server_rtt + reachability.queueing_delay);
   }
   for (RelayStream& stream : streams_) {
     if (stream.get_arrival_time() > proof_time_)
@@ -292,6 +305,20 @@ void LinkMonitor::handle_standby_failure(TimePoint now) {
   downlink_.start_settling(now);
 }
 
+void LinkMonitor::expect_crowd(const Crowd& crowd, TimePoint now) {
+  for (LinkEstimator* estimator : {&uplink_, &downlink_})
+    estimator->expect_crowd(crowd.ceiling, crowd.is_saturated, now);
+  if (!home_rtt_) max_home_rtt_ = crowd.base_rtt + kMaxBaseRttRise;
+}
+
+std::optional<Crowd> LinkMonitor::describe_crowd(TimePoint now) const {
+  const LinkLimit up = uplink_.get_limit(now);
+  const LinkLimit down = downlink_.get_limit(now);
+  if (!home_rtt_ || !(up.is_contended || down.is_contended)) return std::nullopt;
+  return Crowd{std::min(up.ceiling, down.ceiling), up.is_saturated || down.is_saturated,
+               *home_rtt_};
+}
+
 void LinkMonitor::record_file_bytes(std::size_t size, TimePoint now) {
   uplink_.record_file_bytes(size, now);
 }
@@ -318,6 +345,7 @@ void LinkMonitor::request_reports(TimePoint now) {
 
 void LinkMonitor::advance(TimePoint other_send_time, TimePoint now) {
   const LinkLimit limit = downlink_.get_limit(now);
+  if (!limit.is_settling) max_home_rtt_.reset();
   for (RelayStream& stream : streams_) {
     const TimePoint overdue_time = stream.get_overdue_time();
     if (!stream.poll_overdue(now)) continue;
@@ -421,6 +449,9 @@ LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
                         .takes_copies = takes_copies_,
                         .move_time = move_time_};
   snapshot.cost = compute_cost(snapshot, now);
+  // Talkspurts that are sent in full until their first report would keep a long queue full.
+  if (snapshot.uplink.is_saturated && !snapshot.uplink.is_fresh)
+    snapshot.uplink.queue_delay = snapshot.backlog;
   snapshot.is_forwarding = now - forwarding_time_ < kForwardingMemory;
   if (snapshot.is_forwarding) snapshot.uplink.level = std::max(snapshot.uplink.level, 0.F);
   return snapshot;

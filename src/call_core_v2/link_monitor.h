@@ -29,6 +29,15 @@ struct LinkSnapshot {
   bool takes_copies = false;
   bool is_forwarding = false;  ///< It carries the media of neighbors, for which this is a gateway.
   TimePoint move_time = kDistantPast;  ///< Of the last new address or failover onto the link.
+
+  [[nodiscard]] bool is_full() const { return uplink.is_full() || downlink.is_full(); }
+};
+
+/// What is known of a contended link that has failed. Its other devices will move too.
+struct Crowd {
+  float ceiling = 1;
+  bool is_saturated = false;
+  Duration base_rtt{};
 };
 
 /// What the directory client should send on a link that may have failed.
@@ -73,6 +82,8 @@ class LinkMonitor {
   void handle_move(bool has_calls, TimePoint now);
   /// Another link of the device has failed, so the devices that preferred it may be moving here.
   void handle_standby_failure(TimePoint now);
+  /// `crowd` is moving to the link.
+  void expect_crowd(const Crowd& crowd, TimePoint now);
   void record_file_bytes(std::size_t size, TimePoint now);
   /// The device has forwarded a neighbor's media on the link. That yields before the device's own
   /// calls, so the uplink has no shortage meanwhile.
@@ -114,6 +125,11 @@ class LinkMonitor {
   /// Returns the decaying peak of the queue that round trips have met. Unlike the estimators, it is
   /// also known in silence. An answer that is this late is no sign of a failure.
   [[nodiscard]] Duration get_backlog(TimePoint now) const { return backlog_.get_value(now); }
+  /// Returns nothing unless the link is contended and reaches the pool.
+  [[nodiscard]] std::optional<Crowd> describe_crowd(TimePoint now) const;
+  /// Returns the part of `min_server_rtt` that is presumed to be a queue. On a link that attaches
+  /// behind one, no round trip shows it.
+  [[nodiscard]] Duration get_hidden_queue() const { return hidden_queue_; }
   [[nodiscard]] LinkFeedback get_feedback(TimePoint now) const;
 
  private:
@@ -143,6 +159,8 @@ class LinkMonitor {
   void check_source(Uplink& uplink, AddressDigest source, TimePoint now);
   /// `extra_rtt` is the part of the last proof's RTT above the least.
   void adopt_route_of_proofs(Duration extra_rtt);
+  /// Precondition: `reachability` counts the hidden queue as `queueing_delay`.
+  void apply_reachability(const LinkReachability& reachability);
   void handle_proof(const LinkReachability& reachability);
   /// Adds the queues of the estimators, or `round_trip_queue` if that is more.
   void update_backlog(Duration round_trip_queue, TimePoint now);
@@ -166,6 +184,8 @@ class LinkMonitor {
   std::optional<Duration> home_rtt_;  ///< The least, to the nearest home.
   /// The part of `home_rtt_` that comes from a longer route which the proofs do not show yet.
   Duration route_rtt_{};
+  std::optional<Duration> max_home_rtt_;  ///< Presumed while a crowd attaches to the link.
+  Duration hidden_queue_{};
   std::optional<ProofStep> proof_step_;
   Duration proof_queue_delay_{};   ///< Of both directions of the last proof.
   Duration min_downlink_queue_{};  ///< That the last proof met.

@@ -34,7 +34,8 @@ Tier get_tier(const RankedLink& link) {
 bool has_room_for_copies(const RankedLink& link) {
   if (link.snapshot.state != LinkState::kUp || link.is_dependent || link.is_metered) return false;
   // Only its copies can show that a lossy link has recovered, and they build no queue.
-  return get_tier(link) == Tier::kLossy || link.snapshot.backlog <= kMaxCopyBacklog;
+  return get_tier(link) == Tier::kLossy ||
+         (link.snapshot.backlog <= kMaxCopyBacklog && !link.snapshot.is_full());
 }
 
 }  // namespace

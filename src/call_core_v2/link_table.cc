@@ -13,6 +13,13 @@ namespace {
 constexpr Duration kMaxSnapshotAge = 200ms;
 // A hold leaves 2 s to find a link that returns after the longest outage.
 constexpr Duration kMinSearchInterval = 700ms;
+// The devices of a failed link have moved within this time.
+constexpr Duration kCrowdMemory = 10s;
+// On a nearly full link, a queue of this length appears within one round trip. Taken for the
+// failure of their relays, it would make all speakers send copies and probes at once.
+constexpr Duration kFullLinkAnswerMargin = 30ms;
+// The relays of one zone are about this far apart.
+constexpr Duration kZoneRttTolerance = 4ms;
 // The IP bytes of a bind request and its response.
 constexpr std::size_t kProofSize = 140;
 
@@ -165,9 +172,26 @@ void LinkTable::update_incumbent(TimePoint now) {
 }
 
 void LinkTable::handle_link_failure(const MonitoredLink& link, TimePoint now) {
+  if (!is_in_crew() || !link.monitor.has_reached_pool()) return;
+  const std::optional<Crowd> crowd = link.monitor.describe_crowd(now);
+  if (crowd && !is_virtual_link(link.get_id())) {
+    crowd_ = *crowd;
+    crowd_time_ = now;
+  }
   // `update_incumbent` handles the failure of the preferred link.
-  if (is_in_crew() && link.monitor.has_reached_pool() && link.get_id() != selection_.preferred_link)
-    get_monitor(selection_.preferred_link).handle_standby_failure(now);
+  if (link.get_id() == selection_.preferred_link) return;
+  get_monitor(selection_.preferred_link).handle_standby_failure(now);
+  announce_crowd(selection_.preferred_link, now);
+}
+
+void LinkTable::handle_move(LinkId id, TimePoint now) {
+  get_monitor(id).handle_move(has_calls_, now);
+  announce_crowd(id, now);
+}
+
+void LinkTable::announce_crowd(LinkId link, TimePoint now) {
+  if (now - crowd_time_ < kCrowdMemory && !is_virtual_link(link))
+    get_monitor(link).expect_crowd(crowd_, now);
 }
 
 bool LinkTable::holds_reports(const MonitoredLink& link) const {
@@ -269,7 +293,10 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
 
 Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
   const MonitoredLink& local = *find_link(link);
-  if (const std::optional<Duration> rtt = local.monitor.find_measured_rtt(relay)) return *rtt;
+  const std::optional<Duration> rtt = local.monitor.find_measured_rtt(relay);
+  // Behind a queue, all samples of a flow may include it.
+  const LinkSnapshot* snapshot = find_snapshot(link);
+  if (rtt && (snapshot == nullptr || snapshot->backlog <= kZoneRttTolerance)) return *rtt;
   const auto& homes = local.candidates.bindings;
   const auto* home = std::ranges::find(homes, relay, &RelayBinding::server);
   if (home == homes.end()) {
@@ -277,7 +304,8 @@ Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
       return context_.directory.get_pool_map().shares_zone(each.server, relay);
     });
   }
-  return local.monitor.get_home_rtt(home == homes.end() ? relay : home->server);
+  const Duration home_rtt = local.monitor.get_home_rtt(home == homes.end() ? relay : home->server);
+  return rtt ? std::min(*rtt, home_rtt + kZoneRttTolerance) : home_rtt;
 }
 
 bool LinkTable::is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) const {
@@ -292,10 +320,12 @@ bool LinkTable::is_zone_in_doubt(LinkId link, ServerId relay, TimePoint now) con
 Duration LinkTable::get_answer_delay(LinkId link) const {
   const LinkSnapshot* snapshot = find_snapshot(link);
   if (snapshot == nullptr) return kAnswerMargin;
+  const float ceiling = std::min(snapshot->uplink.ceiling, snapshot->downlink.ceiling);
   // A queue that has recently been this long may grow as much again within a round trip.
   return std::max(snapshot->uplink.queue_delay + snapshot->downlink.queue_delay,
                   2 * snapshot->backlog) +
-         snapshot->uplink.threshold + snapshot->downlink.threshold + kAnswerMargin;
+         snapshot->uplink.threshold + snapshot->downlink.threshold + kAnswerMargin +
+         std::chrono::duration_cast<Duration>((1 - ceiling) * kFullLinkAnswerMargin);
 }
 
 void LinkTable::flush_packets(TimePoint now) {

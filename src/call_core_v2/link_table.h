@@ -119,7 +119,7 @@ class LinkTable {
   void handle_trailer(LinkId id, ServerId relay, const HopTrailer& trailer,
                       RelayStream::Content content, TimePoint now);
   /// The link has a new NAT mapping.
-  void handle_move(LinkId id, TimePoint now) { get_monitor(id).handle_move(has_calls_, now); }
+  void handle_move(LinkId id, TimePoint now);
 
   /// Applies timeouts, ranks the links, and sends the due reports and proofs.
   void advance(bool has_calls, TimePoint now);
@@ -141,6 +141,8 @@ class LinkTable {
   };
 
   void update_ranking(TimePoint now);
+  /// Tells `link` of the crowd of a link that has recently failed.
+  void announce_crowd(LinkId link, TimePoint now);
   /// Makes the preferred link the incumbent, unless the incumbent may have lost only a few packets.
   void update_incumbent(TimePoint now);
   /// `link` has failed or is being removed.
@@ -164,6 +166,8 @@ class LinkTable {
   RelayFailures failures_;
   GroupSender groups_{context_, *this};
   std::size_t connection_count_ = 0;
+  Crowd crowd_;
+  TimePoint crowd_time_ = kDistantPast;  ///< When the link of `crowd_` failed.
   bool has_calls_ = false;
   TimePoint advance_time_;
   TimePoint search_time_ = kDistantPast;

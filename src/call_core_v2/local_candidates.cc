@@ -25,8 +25,12 @@ CandidateChange LocalCandidates::update_set(LinkTable& links, const DirectoryCli
   const auto is_down = [&](const LocalLink* link) {
     return links.get_monitor(link->get_id()).get_health().get_state() == LinkState::kDown;
   };
-  is_stale_ |= std::ranges::any_of(
-      links.get_links(), [&](const LocalLink* link) { return link->is_silent() != is_down(link); });
+  for (const LocalLink* link : links.get_links()) {
+    const Duration hidden_queue = links.get_monitor(link->get_id()).get_hidden_queue();
+    is_stale_ |= std::exchange(hidden_queues_.at(to_underlying(link->get_id())), hidden_queue) !=
+                 hidden_queue;
+    is_stale_ |= link->is_silent() != is_down(link);
+  }
   if (!std::exchange(is_stale_, false)) return CandidateChange::kNone;
 
   CandidateChange change = links.get_links().size() == set_.links.size()
@@ -35,7 +39,8 @@ CandidateChange LocalCandidates::update_set(LinkTable& links, const DirectoryCli
   set_.links.clear();
   for (const LocalLink* link : links.get_links()) {
     const LinkId id = link->get_id();
-    const LinkReachability& reachability = directory.get_reachability(id);
+    LinkReachability reachability = directory.get_reachability(id);
+    reachability.min_server_rtt -= hidden_queues_.at(to_underlying(id));
     LinkCandidates candidates =
         describe_link(remove_stale_mapping(*link, reachability), reachability, is_down(link));
     change = std::max(change, classify_change(link->candidates, candidates));

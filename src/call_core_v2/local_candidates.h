@@ -21,6 +21,8 @@ class LocalCandidates {
  private:
   CandidateSet set_;
   Bytes encoded_set_ = encode_candidate_set({});
+  /// See `LinkMonitor::get_hidden_queue`.
+  std::array<Duration, kMaxLinkCount> hidden_queues_{};
   bool is_stale_ = false;
   TimePoint rebind_time_ = kDistantPast;
 };

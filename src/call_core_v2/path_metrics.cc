@@ -62,6 +62,7 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, std::optional<Se
   peer_status_ = status;
   if (relay) {
     reporting_relay_ = *relay;
+    reported_version_ = table_.get_peer_candidates().version;
   } else {
     peer_status_.base_delay = base_delay;
   }
@@ -166,10 +167,13 @@ Duration PathMetrics::get_listener_delay(ServerId relay) const {
     const auto* binding = std::ranges::find(link->bindings, server, &RelayBinding::server);
     return binding == link->bindings.end() ? Duration{} : binding->extra_delay;
   };
-  // The listener's report names the link that it uses, which need not be its fastest. A lower
-  // delay is that of a link that has failed since.
-  return std::max(peer_status_.base_delay - get_extra_delay(reporting_relay_),
-                  get_pool_delay(link)) +
+  // The listener's report names the link that it uses, which need not be its fastest. If it is
+  // older than the candidates, a lower delay is that of a link that has failed since. If it is
+  // newer, the candidates' delay was measured behind a queue.
+  const Duration reported_delay = peer_status_.base_delay - get_extra_delay(reporting_relay_);
+  const bool is_newer =
+      reported_delay > Duration{} && reported_version_ == table_.get_peer_candidates().version;
+  return (is_newer ? reported_delay : std::max(reported_delay, get_pool_delay(link))) +
          get_extra_delay(relay);
 }
 
@@ -301,6 +305,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
     apply_limit(link.uplink, snapshot);
     snapshot.shares_gateway_uplink = link.is_forwarding;
     snapshot.is_congested |= peer.is_congested;
+    snapshot.has_full_link = link.is_full();
     snapshot.has_backlog = link.backlog > kMaxHarmlessBacklog;
     snapshot.is_contended = is_contended(now);
   }

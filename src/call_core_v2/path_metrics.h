@@ -78,6 +78,7 @@ class PathMetrics {
   LinkTable& links_;
   const PathTable& table_;
   DownlinkStatus peer_status_;
+  std::uint64_t reported_version_ = 0;  ///< Of the peer's candidates at a relay's last report.
   TimePoint peer_status_time_ = kDistantPast;
   TimePoint peer_contention_time_ = kDistantPast;
   TimePoint preference_end_time_ = kDistantPast;

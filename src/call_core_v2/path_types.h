@@ -53,8 +53,9 @@ struct PathSnapshot {
   std::optional<LinkId> remote_link;  ///< Absent if the relay selects it, or if it is unknown.
   bool may_send_media = false;
   bool is_congested = false;
-  bool is_contended = false;  ///< A link at either end is; see `LinkLimit::is_contended`.
-  bool has_backlog = false;   ///< The local link has more than `kMaxHarmlessBacklog`.
+  bool is_contended = false;   ///< A link at either end is; see `LinkLimit::is_contended`.
+  bool has_backlog = false;    ///< The local link has more than `kMaxHarmlessBacklog`.
+  bool has_full_link = false;  ///< The local one; see `kMinSpareCeiling`.
   /// The last feedback on this direct path showed a queue that its level cannot drain.
   bool has_shortage = false;
   /// Relayed, from a link on which no relay has answered yet, as on a LAN without servers.

@@ -375,7 +375,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   slack -= std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
-  const bool has_queue = primary.is_congested && needs.has_met_queue &&
+  const bool has_queue = primary.is_congested && (needs.has_met_queue || primary.has_full_link) &&
                          kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
   if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)

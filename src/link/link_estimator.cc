@@ -16,21 +16,27 @@ constexpr Duration kMinDecreaseInterval = 100ms;
 // A decrease takes this fraction of the level, and all of it at about the given excess.
 constexpr float kMinDecrease = 0.15F;
 constexpr float kFullDecreaseExcessMs = 12;
+// The level falls further than the ceiling, so that the queue drains.
+constexpr float kFullCeilingDecreaseExcessMs = 24;
 // A link stays congested for this long per millisecond of excess, and once more.
 constexpr Duration kCongestionPerExcessMs = 1s;
 
-// A shortage needs a queue of this excess, after the level has been this low for a while.
-constexpr Duration kMinShortageExcess = 20ms;
-constexpr float kMaxShortageEntryLevel = 0.1F;
-// As `kMinDecrease` and `kFullDecreaseExcessMs`, of 1 + level.
-constexpr float kMinShortageDecrease = 0.1F;
-constexpr float kFullShortageExcessMs = 100;
-constexpr float kShortageRecoveryPerS = 0.25F;
+// A queue at this level cannot be drained by a decrease.
+constexpr float kMaxFloorLevel = 0.1F;
 
 constexpr float kFastIncreasePerS = 1;
-// Near congestion a stream's bytes grow by this fraction. At level 0 they are 0.4 of their range.
+// On a congested link, the level returns to the ceiling at this rate.
+constexpr float kCongestedIncreasePerS = 0.3F;
+// At the ceiling, a stream's bytes grow by these fractions: near congestion, and for a while
+// after it. At level 0 they are 0.4 of their range.
 constexpr float kSlowIncreasePerS = 0.08F;
+constexpr float kContendedIncreasePerS = 0.17F;
 constexpr float kFloorInLevels = 0.4F;
+// Nothing measures the link in a silence.
+constexpr float kSilentIncreasePerS = 0.02F;
+// On a contended link, talkspurts start at this fraction of the ceiling once it has been measured.
+constexpr float kStartFraction = 0.7F;
+constexpr Duration kMinCeilingVoiceDuration = 1s;
 // How long one delayed packet keeps the increase slow.
 constexpr Duration kSpikeMemory = 1s;
 // Two delayed packets within this time are contention.
@@ -42,6 +48,9 @@ constexpr Duration kMaxIncreaseStep = 160ms;
 // Meanwhile files do not grow, and voice stops at the level of full frames in pairs.
 constexpr Duration kSettlingDuration = 5s;
 constexpr float kMaxSettlingLevel = 0.9F;
+
+// A crowd that has filled its previous link will congest the next one as it arrives.
+constexpr Duration kCrowdCongestionDuration = 3s;
 
 // A policer builds no queue, so its loss counts as this excess.
 constexpr Duration kPolicerExcess = 4ms;
@@ -62,23 +71,24 @@ void TransitBaseline::restart_baseline() { sample_time_ = kDistantPast; }
 bool LinkEstimator::add_sample(const Sample& sample) {
   const TimePoint now = sample.arrival_time;
   const Duration silence = now - voice_time_;
-  if (silence > kMaxSampleAge) level_ = get_start_level(now);
+  if (silence > kMaxSampleAge) {
+    if (sample.has_voice) raise_ceiling_after_silence(now);
+    level_ = get_start_level(now);
+  }
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
   if (!queue_.is_fresh(now)) steps_.record_pause();
   steps_.add_sample(sample.send_time, sample.extra_delay, queue_.get_jitter());
-  // Refusing talkspurts would not shorten a route.
-  if (level_ > kMaxShortageEntryLevel || !is_congested(now) || silence > kMaxSampleAge ||
-      steps_.get_step_time() != kNever) {
-    headroom_time_ = now;
-  }
 
-  const bool is_spike = queue_.add_sample(sample.send_time, sample.extra_delay, now);
+  const bool is_spike =
+      queue_.add_sample(sample.send_time, sample.extra_delay, shortage_.is_saturated(now), now);
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
-  bool has_decreased = false;
+  // Refusing talkspurts would not shorten a route.
+  const bool is_at_floor = level_ <= kMaxFloorLevel && steps_.get_step_time() == kNever;
+  bool has_decreased = shortage_.add_sample(is_at_floor ? excess : Duration{}, now);
   // Every radio delays a packet now and then. A link that is nearly full does so repeatedly.
   if (is_spike && now - std::exchange(spike_time_, now) < kMaxSpikeInterval) {
     contention_time_ = now;
-    has_decreased = files_.decrease_rate(excess > Duration{}, now);
+    has_decreased |= files_.decrease_rate(excess > Duration{}, now);
   }
   if (excess > Duration{}) {
     has_decreased |= decrease_level(excess, now) && silence <= kMaxSampleAge;
@@ -102,38 +112,55 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
       interval < kMaxSampleAge && queue_.get_queue_delay() < decrease_queue_delay_;
   if (interval < kMinDecreaseInterval || is_draining) return false;
 
-  float level = level_;
-  if (level > 0) level *= std::max(0.F, 1 - kMinDecrease - excess_ms / kFullDecreaseExcessMs);
-  if (now - headroom_time_ > rules_.shortage_entry_delay && excess > kMinShortageExcess) {
-    const float factor = 1 - kMinShortageDecrease - excess_ms / kFullShortageExcessMs;
-    level = std::max(kMinLevel, (1 + std::min(level, 0.F)) * factor - 1);
-  }
-  if (level == level_) return false;
-  level_ = level;
+  const auto get_factor = [excess_ms](float full_excess_ms) {
+    return std::max(0.F, 1 - kMinDecrease - excess_ms / full_excess_ms);
+  };
+  const bool has_level = level_ > 0;
+  level_ *= get_factor(kFullDecreaseExcessMs);
+  ceiling_ *= get_factor(kFullCeilingDecreaseExcessMs);
   decrease_time_ = now;
   decrease_queue_delay_ = queue_.get_queue_delay();
-  return true;
+  return has_level;
 }
 
 void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
+  if (shortage_.get_depth(now) > 0) return;
+  const auto elapsed_s = static_cast<float>(to_seconds(elapsed));
+  const float size = kFloorInLevels + ceiling_;
+  const bool is_cautious =
+      now - spike_time_ < rules_.max_congestion_duration || now < settled_time_;
+  float ceiling_slope = is_cautious ? kContendedIncreasePerS * size : kFastIncreasePerS;
   float slope = kFastIncreasePerS;
-  if (level_ < 0) {
-    slope = kShortageRecoveryPerS;
-  } else if (is_congested(now) || now - spike_time_ < kSpikeMemory) {
-    slope = kSlowIncreasePerS * (kFloorInLevels + level_);
+  if (now - spike_time_ < kSpikeMemory) {
+    ceiling_slope = slope = kSlowIncreasePerS * size;
+  } else if (is_congested(now)) {
+    ceiling_slope = kSlowIncreasePerS * size;
+    slope = kCongestedIncreasePerS;
   }
-  level_ = std::min(now < settled_time_ ? kMaxSettlingLevel : 1.F,
-                    level_ + slope * static_cast<float>(to_seconds(elapsed)));
+  ceiling_ = std::min(1.F, ceiling_ + ceiling_slope * elapsed_s);
+  level_ = std::min(
+      {now < settled_time_ ? kMaxSettlingLevel : 1.F, ceiling_, level_ + slope * elapsed_s});
+}
+
+void LinkEstimator::raise_ceiling_after_silence(TimePoint now) {
+  const auto silence_s =
+      static_cast<float>(to_seconds(now - std::max(voice_time_, contention_time_)));
+  ceiling_ = is_contended(now) ? std::min(1.F, ceiling_ + kSilentIncreasePerS * silence_s) : 1;
+}
+
+float LinkEstimator::get_start_level(TimePoint now) const {
+  if (!is_contended(now)) return voice_duration_ < rules_.min_voice_duration ? 0 : 1;
+  const bool is_measured = voice_duration_ >= kMinCeilingVoiceDuration && now >= settled_time_;
+  return is_measured ? kStartFraction * ceiling_ : 0;
 }
 
 void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received_count,
                                     TimePoint now) {
-  const LossMeter::Conditions conditions{.is_at_min_rate = level_ <= kMaxShortageEntryLevel,
+  const LossMeter::Conditions conditions{.is_at_min_rate = level_ <= kMaxFloorLevel,
                                          .has_voice = now - voice_time_ <= kMaxSampleAge,
                                          .queue_delay = queue_.get_queue_delay()};
   if (!loss_.record_delivery(sent_count, received_count, conditions, now)) return;
   // Loss alone is no shortage: refusing talkspurts would not repair a bad radio.
-  headroom_time_ = now;
   decrease_level(kPolicerExcess, now);
   files_.decrease_rate(/*has_queue=*/true, now);
 }
@@ -143,7 +170,7 @@ void LinkEstimator::record_file_bytes(std::size_t size, TimePoint now) {
 }
 
 void LinkEstimator::restart_level(TimePoint now) {
-  level_ = std::min(level_, 0.F);
+  level_ = 0;
   start_settling(now);
 }
 
@@ -151,6 +178,15 @@ void LinkEstimator::start_settling(TimePoint now) {
   contention_time_ = now;
   settled_time_ = now + kSettlingDuration;
   files_.restart_rate(now);
+}
+
+void LinkEstimator::expect_crowd(float ceiling, bool is_saturated, TimePoint now) {
+  if (is_saturated) shortage_.assume_saturation(now);
+  if (ceiling >= kMinSpareCeiling && !is_saturated) return;
+  congestion_end_time_ = std::max(congestion_end_time_, now + kCrowdCongestionDuration);
+  // The crowd's proofs and registrations come on top of its voice.
+  ceiling_ = std::min(ceiling_, ceiling / 3);
+  level_ = std::min(level_, ceiling_);
 }
 
 void LinkEstimator::restart_route() {
@@ -162,8 +198,10 @@ void LinkEstimator::restart_route() {
 LinkLimit LinkEstimator::get_limit(TimePoint now) const {
   const bool is_fresh = queue_.is_fresh(now);
   const bool is_silent = now - voice_time_ > kMaxSampleAge;
-  const float level = is_silent && level_ >= 0 ? get_start_level(now) : level_;
-  return {.level = is_fresh ? level : std::max(level, 0.F),
+  const float level = is_silent ? get_start_level(now) : level_;
+  const float shortage_depth = shortage_.get_depth(now);
+  return {.level = shortage_depth > 0 ? kMinLevel * shortage_depth : level,
+          .ceiling = ceiling_,
           .queue_delay = is_fresh ? queue_.get_queue_delay() : Duration{},
           .jitter = queue_.get_jitter(),
           .threshold = queue_.get_threshold(),
@@ -171,6 +209,7 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
           .loss_ratio = loss_.get_loss_ratio(now),
           .is_lossy = loss_.is_lossy(now),
           .is_congested = is_congested(now),
+          .is_saturated = shortage_.is_saturated(now),
           .is_contended = is_contended(now),
           .is_settling = now < settled_time_,
           .is_fresh = is_fresh,

@@ -7,20 +7,25 @@
 #include "link/file_allowance.h"
 #include "link/loss_meter.h"
 #include "link/queue_filter.h"
+#include "link/shortage_meter.h"
 #include "link/step_detector.h"
 
 namespace roamlink {
 
 /// The level of the deepest shortage.
 inline constexpr float kMinLevel = -0.25F;
+/// A link with a lower ceiling is *full*: it has no capacity for optional bytes.
+inline constexpr float kMinSpareCeiling = 0.65F;
 /// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
 inline constexpr Duration kContentionMemory = 60s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
   /// The budget of each stream: 0 is the smallest frames in the fewest packets, and 1 the largest
-  /// frames, one per packet. Below 0, to `kMinLevel`, is a shortage. At least 0 unless `is_fresh`.
+  /// frames, one per packet. Below 0, to `kMinLevel`, is a shortage.
   float level = 0;
+  /// The level that the link has sustained. Unlike `level`, it outlasts a silence.
+  float ceiling = 1;
   Duration queue_delay{};  ///< 0 unless `is_fresh`.
   Duration jitter{};       ///< The mean change between two delays.
   Duration threshold{};    ///< A `queue_delay` above it is congestion.
@@ -28,6 +33,7 @@ struct LinkLimit {
   float loss_ratio = 0;
   bool is_lossy = false;  ///< See `LossMeter::is_lossy`.
   bool is_congested = false;
+  bool is_saturated = false;  ///< See ShortageMeter.
   /// It had delayed packets or a move within `kContentionMemory`, so other devices probably
   /// compete for it.
   bool is_contended = false;
@@ -38,6 +44,7 @@ struct LinkLimit {
   TimePoint voice_time = kDistantPast;     ///< Of the last sample with voice.
   Duration voice_duration{};  ///< For which the link has been measured with voice, in total.
 
+  [[nodiscard]] bool is_full() const { return ceiling < kMinSpareCeiling; }
   [[nodiscard]] Duration get_excess() const {
     return std::max(queue_delay - threshold, Duration{});
   }
@@ -69,9 +76,9 @@ class LinkEstimator {
   };
 
   struct Rules {
+    /// Also how long the ceiling grows slowly after a delayed packet.
     Duration max_congestion_duration = 20s;
-    /// How long the level must have been near 0 before a queue starts a shortage.
-    Duration shortage_entry_delay = 800ms;
+    Duration saturation_delay = 800ms;  ///< See ShortageMeter.
     /// Talkspurts start at level 0 until this much voice has met no contention.
     Duration min_voice_duration = 5s;
   };
@@ -90,6 +97,8 @@ class LinkEstimator {
   void restart_route();
   /// As `restart_level`, but voice keeps its frame size.
   void start_settling(TimePoint now);
+  /// The devices that are moving here come from a link that had this `ceiling`.
+  void expect_crowd(float ceiling, bool is_saturated, TimePoint now);
   /// Slows the increase of the level, as a delayed packet does.
   void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
@@ -100,10 +109,9 @@ class LinkEstimator {
   /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
+  void raise_ceiling_after_silence(TimePoint now);
   /// Returns the level at which voice starts after a silence.
-  [[nodiscard]] float get_start_level(TimePoint now) const {
-    return is_contended(now) || voice_duration_ < rules_.min_voice_duration ? 0 : 1;
-  }
+  [[nodiscard]] float get_start_level(TimePoint now) const;
   [[nodiscard]] bool is_contended(TimePoint now) const {
     return now - contention_time_ < kContentionMemory;
   }
@@ -114,7 +122,9 @@ class LinkEstimator {
   StepDetector steps_;
   LossMeter loss_;
   FileAllowance files_;
+  ShortageMeter shortage_{rules_.saturation_delay};
   float level_ = 0;
+  float ceiling_ = 1;
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
@@ -123,8 +133,6 @@ class LinkEstimator {
   TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;
   Duration voice_duration_{};
-  /// When the link was last uncongested, or the level clearly above 0.
-  TimePoint headroom_time_ = kDistantPast;
 };
 
 }  // namespace roamlink

@@ -26,7 +26,8 @@ constexpr Duration kStallHalfLife = 10s;
 
 }  // namespace
 
-bool QueueFilter::add_sample(TimePoint send_time, Duration extra_delay, TimePoint now) {
+bool QueueFilter::add_sample(TimePoint send_time, Duration extra_delay, bool expects_queue,
+                             TimePoint now) {
   const Entry entry{send_time, extra_delay};
   const bool is_stall = detect_stall(entry, now);
   if (!is_stall) update_jitter(entry);
@@ -34,7 +35,8 @@ bool QueueFilter::add_sample(TimePoint send_time, Duration extra_delay, TimePoin
   if (send_time - entries_[1].send_time < kThirdSampleWindow)
     delay = std::min(delay, entries_[1].extra_delay);
   if (is_stall) delay = std::min(delay, queue_delay_);
-  queue_delay_ = is_fresh(now) ? delay : Duration{};
+  if (!is_fresh(now)) delay = expects_queue ? extra_delay : Duration{};
+  queue_delay_ = delay;
   entries_ = {entry, entries_[0]};
   sample_time_ = now;
   return !is_stall && extra_delay > get_threshold();

@@ -12,7 +12,8 @@ inline constexpr Duration kMaxSampleAge = 400ms;
 class QueueFilter {
  public:
   /// Returns whether the sample is above the threshold, and not known to belong to a stall.
-  bool add_sample(TimePoint send_time, Duration extra_delay, TimePoint now);
+  /// The first sample after a pause shows a queue only with `expects_queue`.
+  bool add_sample(TimePoint send_time, Duration extra_delay, bool expects_queue, TimePoint now);
 
   void copy_jitter(const QueueFilter& other) {
     jitter_ = other.jitter_;

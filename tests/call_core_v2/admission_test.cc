@@ -42,15 +42,22 @@ TEST_F(AdmissionTest, NeverRefusesAnEmergencyCall) {
 }
 
 TEST_F(AdmissionTest, RefusesLowerPrioritiesFirst) {
-  EXPECT_EQ(count_refusals(kMinLevel / 2, CallPriority::kLow), 1000);
-  EXPECT_NEAR(count_refusals(kMinLevel / 2, CallPriority::kNormal), 500, 60);
+  EXPECT_NEAR(count_refusals(kMinLevel / 100, CallPriority::kLow), 620, 60);
+  EXPECT_NEAR(count_refusals(kMinLevel / 100, CallPriority::kNormal), 275, 60);
+  EXPECT_EQ(count_refusals(kMinLevel / 2, CallPriority::kNormal), 1000);
   EXPECT_EQ(count_refusals(kMinLevel / 2, CallPriority::kHigh), 0);
 }
 
-TEST_F(AdmissionTest, PreemptsAnEstablishedTalkspurtOnlyInALastingShortage) {
-  EXPECT_EQ(talk_for(3s, 1), 0);
-  EXPECT_EQ(talk_for(900ms, kMinLevel), 0);
-  EXPECT_GT(talk_for(1s, kMinLevel), 0);
+TEST_F(AdmissionTest, RefusesNewTalkspurtsBeforeEstablishedOnes) {
+  int established_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    now_ += 1s;
+    ASSERT_EQ(talk_for(200ms, kMinLevel / 5), 10);
+    now_ += 1s;
+    ASSERT_EQ(talk_for(1s, 0), 0);
+    established_count += talk_for(200ms, kMinLevel / 5) > 0 ? 1 : 0;
+  }
+  EXPECT_NEAR(established_count, 180, 50);
 }
 
 TEST_F(AdmissionTest, RetriesAfterASecondOrTwoAndThenLater) {

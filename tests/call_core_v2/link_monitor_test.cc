@@ -122,6 +122,20 @@ TEST_F(LinkMonitorTest, ProofShowsTheBacklogInSilence) {
   EXPECT_NEAR(to_milliseconds(get_snapshot().backlog), 91, 1);
 }
 
+TEST_F(LinkMonitorTest, LinkThatAttachesWithACrowdTakesASlowFirstProofForAQueue) {
+  monitor_.handle_reachability({});
+  monitor_.handle_move(/*has_calls=*/true, now_);
+  monitor_.expect_crowd({.base_rtt = 60ms}, now_);
+  reachability_ = {.server_rtt = 300ms, .min_server_rtt = 300ms};
+  answer_proof();
+  EXPECT_EQ(get_snapshot().base_delay, 40ms);
+  EXPECT_GT(get_snapshot().backlog, 200ms);
+
+  run_for(5s);
+  answer_proof();
+  EXPECT_EQ(get_snapshot().base_delay, 150ms);
+}
+
 TEST_F(LinkMonitorTest, ControlPacketNeedsNoReport) {
   receive_packet({}, {}, Content::kControl);
   run_for(10s);

@@ -90,6 +90,9 @@ TEST_F(LinkRankingTest, StandbyTakesNoCopiesThatWouldCostCapacityOrMoney) {
     EXPECT_FALSE(has_copy_standby());
     links_[1] = standby;
   }
+  links_[1].snapshot.downlink.ceiling = 0.6;
+  EXPECT_FALSE(has_copy_standby());
+  links_[1] = standby;
   links_[1].snapshot.backlog = 11ms;
   EXPECT_FALSE(has_copy_standby());
 }

@@ -69,7 +69,8 @@ TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
   send_packets(1s);
   send_packets(100ms, 6ms);
   pause_for(30s);
-  EXPECT_EQ(get_limit().level, 0);
+  EXPECT_LT(get_limit().ceiling, 0.85);
+  EXPECT_FLOAT_EQ(get_limit().level, 0.7F * get_limit().ceiling);
   pause_for(31s);
   EXPECT_EQ(get_limit().level, 1);
 }
@@ -135,9 +136,27 @@ TEST_F(LinkEstimatorTest, RisesSlowlyWhileCongested) {
   send_packets(100ms, 20ms);
   send_packets(3s);
   EXPECT_GT(get_limit().level, 0);
-  EXPECT_LT(get_limit().level, 0.3);
+  EXPECT_LT(get_limit().level, 0.4);
+  EXPECT_TRUE(get_limit().is_full());
   send_packets(20s);
   EXPECT_EQ(get_limit().level, 1);
+}
+
+TEST_F(LinkEstimatorTest, CrowdOfAFullLinkKeepsTheNextOneLow) {
+  estimator_.restart_level(now_);
+  estimator_.expect_crowd(0.5, /*is_saturated=*/false, now_);
+  send_packets(2s);
+  EXPECT_LT(get_limit().level, 0.3);
+  EXPECT_TRUE(get_limit().is_congested);
+  send_packets(10s);
+  EXPECT_EQ(get_limit().level, 1);
+}
+
+TEST_F(LinkEstimatorTest, CrowdOfALinkWithRoomDoesNotSlowTheNextOne) {
+  estimator_.restart_level(now_);
+  estimator_.expect_crowd(0.9, /*is_saturated=*/false, now_);
+  send_packets(1s);
+  EXPECT_FLOAT_EQ(get_limit().level, 0.9F);
 }
 
 TEST_F(LinkEstimatorTest, HasShortageOnlyIfTheQueueOutlastsLevelZero) {
