@@ -19,7 +19,8 @@ constexpr double kNewRefusalRate = 50;
 constexpr double kEstablishedRefusalRate = 5;
 // A first frame bears the risk of this time, so that a known shortage usually refuses it at once.
 constexpr Duration kFirstFrameExposure = 100ms;
-// Most shortages are brief, so a talkspurt's first refusal is too. Each further one doubles it.
+// Most shortages are brief, so a talkspurt's first refusal is too. Each further one doubles it,
+// and a low priority starts at the longest.
 // One queue refuses many talkspurts at once, so each lasts up to twice as long at random.
 constexpr Duration kMinRefusalDuration = 1s;
 constexpr Duration kMaxRefusalDuration = 4s;
@@ -28,12 +29,12 @@ float draw_unit(RandomSource& random) {
   return static_cast<float>(generate_random<std::uint16_t>(random)) / (UINT16_MAX + 1);
 }
 
-/// Returns the shortage, from 0 to 1, that a call of `priority` yields to. For a low priority it is
-/// complete within the first third of the range, and for a high one it starts in the last.
+/// Returns the depth of the shortage as it counts for `priority`: threefold for a low one, and
+/// only in the last third of its range for a high one.
 double get_shortage(float level, CallPriority priority) {
   const double depth = level / kMinLevel;
   if (priority == CallPriority::kEmergency) return 0;
-  if (priority == CallPriority::kLow) return std::clamp(3 * depth, 0., 1.);
+  if (priority == CallPriority::kLow) return std::max(3 * depth, 0.);
   return std::max(priority == CallPriority::kHigh ? 3 * depth - 2 : depth, 0.);
 }
 
@@ -55,6 +56,7 @@ bool Admission::admit_frame(float level, CallPriority priority, RandomSource& ra
       now - talkspurt_time_ < kMaxNewTalkspurtAge ? kNewRefusalRate : kEstablishedRefusalRate;
   const Duration exposure = is_first ? kFirstFrameExposure : interval;
   if (draw_unit(random) >= shortage * rate * to_seconds(exposure)) return true;
+  if (priority == CallPriority::kLow) refusal_duration_ = kMaxRefusalDuration;
   refusal_duration_ = std::clamp(2 * refusal_duration_, kMinRefusalDuration, kMaxRefusalDuration);
   refusal_end_time_ =
       now + std::chrono::duration_cast<Duration>((1 + draw_unit(random)) * refusal_duration_);

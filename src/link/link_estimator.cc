@@ -23,6 +23,8 @@ constexpr Duration kCongestionPerExcessMs = 1s;
 
 // A queue at this level cannot be drained by a decrease.
 constexpr float kMaxFloorLevel = 0.1F;
+// A false refusal costs more than a false decrease, so a shortage has a further margin for jitter.
+constexpr int kShortageJitterFactor = 3;
 
 constexpr float kFastIncreasePerS = 1;
 // On a congested link, the level returns to the ceiling at this rate.
@@ -84,7 +86,7 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
   // Refusing talkspurts would not shorten a route.
   const bool is_at_floor = level_ <= kMaxFloorLevel && steps_.get_step_time() == kNever;
-  bool has_decreased = shortage_.add_sample(is_at_floor ? excess : Duration{}, now);
+  bool has_decreased = shortage_.add_sample(is_at_floor ? excess - kShortageJitterFactor * queue_.get_jitter() : Duration{}, now);
   // Every radio delays a packet now and then. A link that is nearly full does so repeatedly.
   if (is_spike && now - std::exchange(spike_time_, now) < kMaxSpikeInterval) {
     contention_time_ = now;

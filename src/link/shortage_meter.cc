@@ -8,8 +8,6 @@ namespace {
 
 // Jitter, or the transmission of a packet on a thin link, can look like a shorter queue.
 constexpr Duration kMinSaturatingExcess = 20ms;
-// A shorter queue makes no frame late.
-constexpr Duration kMinExcess = 4ms;
 // A sample vouches for at most the longest interval between two reports.
 constexpr Duration kMaxSampleDuration = 160ms;
 // A link becomes saturated, and stays so, if it has a queue for one part in this many of the time.
@@ -17,7 +15,7 @@ constexpr Duration kMaxSampleDuration = 160ms;
 constexpr int kLeakDivisor = 5;
 constexpr int kSaturatedLeakDivisor = 25;
 
-// The depth at `kMinExcess`, and the further excess that adds 1 to it.
+// The least depth, and the excess that adds 1 to it.
 constexpr float kMinDepth = 0.2F;
 constexpr Duration kDepthRange = 50ms;
 // Refusals outlast their shortage. One that lingered would refuse the rest, and empty the link.
@@ -36,17 +34,18 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
     reference_excess_ = excess;
     reference_time_ = now;
   }
-  queued_duration_ = get_queued_duration(now);
-  const Duration elapsed = now - std::exchange(sample_time_, now);
-  if (excess > kMinSaturatingExcess) {
-    queued_duration_ =
-        std::min(queued_duration_ + std::clamp(elapsed, Duration{}, kMaxSampleDuration),
-                 get_max_queued_duration());
-  }
-  if (excess <= kMinExcess || !is_saturated(now) || is_draining) return false;
+  const Duration leaked_duration = get_queued_duration(now);
+  const Duration elapsed =
+      std::clamp(now - std::exchange(sample_time_, now), Duration{}, kMaxSampleDuration);
+  // A short queue counts too, but only a long one completes the saturation.
+  Duration limit = excess > kMinSaturatingExcess ? get_max_queued_duration() : saturation_delay_;
+  if (excess <= Duration{}) limit = {};
+  const Duration start_duration = elapsed < kMaxSampleDuration ? queued_duration_ : leaked_duration;
+  queued_duration_ = std::max(leaked_duration, std::min(start_duration + elapsed, limit));
+  if (excess <= Duration{} || !is_saturated(now) || is_draining) return false;
 
   const float previous_depth = get_depth(now);
-  const auto depth = static_cast<float>(to_seconds(excess - kMinExcess) / to_seconds(kDepthRange));
+  const auto depth = static_cast<float>(to_seconds(excess) / to_seconds(kDepthRange));
   depth_ = std::clamp(kMinDepth + depth, previous_depth, 1.F);
   depth_time_ = now;
   return depth_ > previous_depth + kMinReportedRise;

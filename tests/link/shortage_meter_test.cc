@@ -33,7 +33,7 @@ TEST_F(ShortageMeterTest, SaturatedLinkReactsToTheNextQueueAtOnce) {
   add_samples(3s, 0ms);
   EXPECT_EQ(get_depth(), 0);
 
-  EXPECT_TRUE(meter_.add_sample(14ms, now_));
+  EXPECT_TRUE(meter_.add_sample(10ms, now_));
   EXPECT_FLOAT_EQ(get_depth(), 0.4F);
   add_samples(10s, 0ms);
   EXPECT_FALSE(meter_.is_saturated(now_));
