@@ -7,7 +7,7 @@ namespace roamlink {
 namespace {
 
 // Jitter, or the transmission of a packet on a thin link, can look like a shorter queue.
-constexpr Duration kMinSaturatingExcess = 20ms;
+constexpr Duration kMinSaturatingExcess = 14ms;
 // A sample vouches for at most the longest interval between two reports.
 constexpr Duration kMaxSampleDuration = 160ms;
 // A link becomes saturated, and stays so, if it has a queue for one part in this many of the time.

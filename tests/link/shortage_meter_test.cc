@@ -23,7 +23,7 @@ TEST_F(ShortageMeterTest, RareOrShortQueuesDoNotSaturate) {
     add_samples(500ms, 100ms);
     ASSERT_EQ(get_depth(), 0);
   }
-  add_samples(10s, 19ms);
+  add_samples(10s, 14ms);
   EXPECT_FALSE(meter_.is_saturated(now_));
 }
 
