@@ -8,8 +8,8 @@ namespace {
 
 // Jitter, or the transmission of a packet on a thin link, can look like a shorter queue.
 constexpr Duration kMinSaturatingExcess = 14ms;
-// A sample vouches for at most the longest interval between two reports.
-constexpr Duration kMaxSampleDuration = 160ms;
+// A queue that returns within this time counts as uninterrupted.
+constexpr Duration kMaxQueueInterval = 300ms;
 // A link becomes saturated, and stays so, if it has a queue for one part in this many of the time.
 // Refusals make the queues rare.
 constexpr int kLeakDivisor = 5;
@@ -34,15 +34,13 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
     reference_excess_ = excess;
     reference_time_ = now;
   }
+  if (excess <= Duration{}) return false;
   const Duration leaked_duration = get_queued_duration(now);
-  const Duration elapsed =
-      std::clamp(now - std::exchange(sample_time_, now), Duration{}, kMaxSampleDuration);
+  const Duration interval = std::max(now - std::exchange(queue_time_, now), Duration{});
   // A short queue counts too, but only a long one completes the saturation.
-  Duration limit = excess > kMinSaturatingExcess ? get_max_queued_duration() : saturation_delay_;
-  if (excess <= Duration{}) limit = {};
-  const Duration start_duration = elapsed < kMaxSampleDuration ? queued_duration_ : leaked_duration;
-  queued_duration_ = std::max(leaked_duration, std::min(start_duration + elapsed, limit));
-  if (excess <= Duration{} || !is_saturated(now) || is_draining) return false;
+  const Duration limit = excess > kMinSaturatingExcess ? get_max_queued_duration() : saturation_delay_;
+  queued_duration_ = interval > kMaxQueueInterval ? leaked_duration : std::max(leaked_duration, std::min(queued_duration_ + interval, limit));
+  if (!is_saturated(now) || is_draining) return false;
 
   const float previous_depth = get_depth(now);
   const auto depth = static_cast<float>(to_seconds(excess) / to_seconds(kDepthRange));
@@ -53,7 +51,7 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
 
 void ShortageMeter::assume_saturation(TimePoint now) {
   queued_duration_ = get_max_queued_duration();
-  sample_time_ = now;
+  queue_time_ = now;
 }
 
 float ShortageMeter::get_depth(TimePoint now) const {
@@ -63,7 +61,7 @@ float ShortageMeter::get_depth(TimePoint now) const {
 
 Duration ShortageMeter::get_queued_duration(TimePoint now) const {
   const int divisor = queued_duration_ > saturation_delay_ ? kSaturatedLeakDivisor : kLeakDivisor;
-  return std::max(queued_duration_ - (now - sample_time_) / divisor, Duration{});
+  return std::max(queued_duration_ - (now - queue_time_) / divisor, Duration{});
 }
 
 }  // namespace roamlink

@@ -28,8 +28,8 @@ class ShortageMeter {
   [[nodiscard]] Duration get_max_queued_duration() const { return saturation_delay_ * 3 / 2; }
 
   Duration saturation_delay_;
-  Duration queued_duration_{};  ///< At `sample_time_`.
-  TimePoint sample_time_ = kDistantPast;
+  Duration queued_duration_{};  ///< At `queue_time_`.
+  TimePoint queue_time_ = kDistantPast;  ///< Of the last sample with a queue.
   Duration reference_excess_{};  ///< At `reference_time_`. A lower one shows that the queue drains.
   TimePoint reference_time_ = kDistantPast;
   float depth_ = 0;  ///< At `depth_time_`.

@@ -101,8 +101,10 @@ Downlink::Selection Downlink::select_links(const Packet& packet, const Context& 
   Binding* const preferred = bindings[0];
   Binding* const second = bindings[1];
   const DownlinkState state = get_state(*preferred, packet, now);
+  const FlowOptions& options = packet.delivery.options;
+  // A copy would only double the load of the link that its direct primary reaches.
+  if (options.is_copy && options.primary_link == second->link) return {{preferred}};
   if (state == DownlinkState::kConfirmed) {
-    const FlowOptions& options = packet.delivery.options;
     if (second->hop->get_rank() > LinkRank::kStandby || !packet.has_media()) return {{preferred}};
     if (options.is_copy && options.primary_link != preferred->link) return {{preferred}};
     if (options.is_copy && is_deliverable(*second, packet, now)) return {{second}};
