@@ -78,9 +78,10 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   if (primary && tuning_.refuses_talkspurts) {
     const std::pair conditions(primary->link, context.options.deadline);
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
-    // Few devices share a LAN or mesh, so a call yields there only if its frames would be late.
+    // Where few devices share the queue, a call yields only if its own frames would be late.
     tolerates_queue =
-        primary->kind == PathKind::kLocal && context.options.priority != CallPriority::kLow &&
+        (primary->kind == PathKind::kLocal || !links_.is_in_crew()) &&
+        context.options.priority != CallPriority::kLow &&
         primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
     level = primary->level;
   }
@@ -191,7 +192,8 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   if (plan_.needs_retransmission) move_time_ = now;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
-  if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);
+  if (plan_.needs_retransmission || (path && path->has_shortage))
+    paths_.restart_level(*plan_.primary, now);
 }
 
 void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
@@ -250,7 +252,11 @@ void FrameSender::send_call_frames(CallState& call, const PathSnapshot& primary,
   if (now - history.send_time > kMaxRequestInterval)
     history.announced_frame_count = needs.has_many_listeners ? encoding.frames_per_packet : 1;
   if (ignores_packing) history.announced_frame_count = 1;
-  const FramePlan plan = schedule_frame(waiting, primary, needs, encoding, history, now);
+  // No estimate drops frames on a path whose last ones the listener has found timely.
+  PathSnapshot measured = primary;
+  if (needs.reported_slack > Duration{})
+    measured.base_delay = std::min(primary.base_delay, needs.deadline - *needs.reported_slack);
+  const FramePlan plan = schedule_frame(waiting, measured, needs, encoding, history, now);
   if (plan.action == FramePlan::Action::kWait) {
     send_time_ = std::min(send_time_, plan.send_time);
     return;

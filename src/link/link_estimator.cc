@@ -91,9 +91,11 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const bool is_spike =
       queue_.add_sample(sample.send_time, sample.extra_delay, shortage_.is_saturated(now), now);
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
-  // Refusing talkspurts would not shorten a route.
-  const bool is_at_floor = level_ <= kMaxFloorLevel && steps_.get_step_time() == kNever;
-  bool has_decreased = shortage_.add_sample(is_at_floor ? excess - kShortageJitterFactor * queue_.get_jitter() : Duration{}, now);
+  // Refusing talkspurts would shorten neither a route nor the queue of a file in a silence.
+  const bool is_at_floor = now - voice_time_ <= kMaxSampleAge && level_ <= kMaxFloorLevel &&
+                           steps_.get_step_time() == kNever;
+  bool has_decreased = shortage_.add_sample(
+      is_at_floor ? excess - kShortageJitterFactor * queue_.get_jitter() : Duration{}, now);
   // Every radio delays a packet now and then. A link that is nearly full does so repeatedly.
   if (is_spike && now - std::exchange(spike_time_, now) < kMaxSpikeInterval) {
     contention_time_ = now;

@@ -38,8 +38,11 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
   const Duration leaked_duration = get_queued_duration(now);
   const Duration interval = std::max(now - std::exchange(queue_time_, now), Duration{});
   // A short queue counts too, but only a long one completes the saturation.
-  const Duration limit = excess > kMinSaturatingExcess ? get_max_queued_duration() : saturation_delay_;
-  queued_duration_ = interval > kMaxQueueInterval ? leaked_duration : std::max(leaked_duration, std::min(queued_duration_ + interval, limit));
+  const Duration limit =
+      excess > kMinSaturatingExcess ? get_max_queued_duration() : saturation_delay_;
+  queued_duration_ = interval > kMaxQueueInterval
+                         ? leaked_duration
+                         : std::max(leaked_duration, std::min(queued_duration_ + interval, limit));
   if (!is_saturated(now) || is_draining) return false;
 
   const float previous_depth = get_depth(now);
