@@ -299,9 +299,9 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
 Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
   const MonitoredLink& local = *find_link(link);
   const std::optional<Duration> rtt = local.monitor.find_measured_rtt(relay);
-  // Behind a queue, all samples of a flow may include it.
+  // Behind the queue of a crew, all samples of a flow may include it.
   const LinkSnapshot* snapshot = find_snapshot(link);
-  if (rtt && (snapshot == nullptr || snapshot->backlog <= kZoneRttTolerance)) return *rtt;
+  if (rtt && (!is_in_crew() || snapshot == nullptr || snapshot->backlog <= kZoneRttTolerance)) return *rtt;
   const auto& homes = local.candidates.bindings;
   const auto* home = std::ranges::find(homes, relay, &RelayBinding::server);
   if (home == homes.end()) {
