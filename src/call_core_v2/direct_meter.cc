@@ -37,7 +37,7 @@ void DirectMeter::add_sample(TimePoint send_time, TimePoint arrival_time, Durati
   steps_.add_sample(send_time, delay - route_delay_, estimator_.get_limit(arrival_time).jitter);
   if (send_time - kMinPlateauDuration >= steps_.get_step_time()) {
     route_delay_ = delay;
-    estimator_ = LinkEstimator(kRules);
+    estimator_.restart_route();
     steps_ = {};
   }
   estimator_.add_sample({send_time, arrival_time, delay - route_delay_, true});
@@ -45,7 +45,8 @@ void DirectMeter::add_sample(TimePoint send_time, TimePoint arrival_time, Durati
   has_shortage_ = limit.level < 0 || (has_shortage_ && limit.queue_delay > limit.threshold);
 }
 
-void DirectMeter::restart_level(TimePoint now) {
+void DirectMeter::restart_level(bool expects_shortage, TimePoint now) {
+  if (expects_shortage) estimator_.expect_crowd(1, /*is_saturated=*/true, now);
   estimator_.restart_level(now);
   estimator_.record_spike(now);
 }

@@ -31,7 +31,8 @@ class DirectMeter {
     estimator_.record_delivery(1, has_arrived ? 1 : 0, now);
   }
   /// Starts at the lowest level, because other devices may be moving to the same medium.
-  void restart_level(TimePoint now);
+  /// With `expects_shortage`, the frames have left a shortage, whose cause this path may share.
+  void restart_level(bool expects_shortage, TimePoint now);
 
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const { return estimator_.get_limit(now); }
   /// Returns by how much the route is longer than at its fastest.

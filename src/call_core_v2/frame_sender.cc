@@ -192,8 +192,9 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   if (plan_.needs_retransmission) move_time_ = now;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
-  if (plan_.needs_retransmission || (path && path->has_shortage))
-    paths_.restart_level(*plan_.primary, now);
+  const bool has_shortage = path && path->has_shortage;
+  if (plan_.needs_retransmission || has_shortage)
+    paths_.restart_level(*plan_.primary, has_shortage, now);
 }
 
 void FrameSender::update_plan(Duration peer_margin, TimePoint now) {

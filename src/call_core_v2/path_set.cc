@@ -110,13 +110,13 @@ void PathSet::set_activity(Activity activity, Duration min_deadline, TimePoint n
   demand_.min_deadline = min_deadline;
 }
 
-void PathSet::restart_level(PathId id, TimePoint now) {
+void PathSet::restart_level(PathId id, bool expects_shortage, TimePoint now) {
   Path* path = table_.find_path(id);
   if (path == nullptr || path->is_relayed()) return;
   PathTraffic& traffic = ensure_traffic(*path);
   traffic.send_time = now;
   if (!traffic.meter) traffic.meter = std::make_unique<DirectMeter>();
-  traffic.meter->restart_level(now);
+  traffic.meter->restart_level(expects_shortage, now);
 }
 
 void PathSet::set_primary(std::optional<PathId> path) {

@@ -52,7 +52,7 @@ class PathSet final : public FlowObserver {
   /// Names the path that carries the frames, whose lease is then renewed and whose link measured.
   void set_primary(std::optional<PathId> path);
   /// Lowers the level of a direct `path`, because frames have failed over to it.
-  void restart_level(PathId id, TimePoint now);
+  void restart_level(PathId id, bool expects_shortage, TimePoint now);
   /// Says whether the next frames have a longer deadline than the default.
   void set_has_long_deadline(bool has_long_deadline) { has_long_deadline_ = has_long_deadline; }
   /// Applies a change of the local links, the candidate set or the pool map.

@@ -205,6 +205,7 @@ void LinkEstimator::expect_crowd(float ceiling, bool is_saturated, TimePoint now
 void LinkEstimator::restart_route() {
   LinkEstimator restarted(rules_);
   restarted.queue_.copy_jitter(queue_);
+  restarted.shortage_ = shortage_;
   *this = restarted;
 }
 

@@ -8,6 +8,10 @@ namespace {
 
 // Jitter, or the transmission of a packet on a thin link, can look like a shorter queue.
 constexpr Duration kMinSaturatingExcess = 14ms;
+// A route that has become longer in a silence shows no step, but its delay is constant. So is that
+// of a full queue, which is longer.
+constexpr Duration kMaxRouteVariation = 4ms;
+constexpr Duration kMaxRouteExcess = 40ms;
 // A queue that returns within this time counts as uninterrupted.
 constexpr Duration kMaxQueueInterval = 300ms;
 // A link becomes saturated, and stays so, if it has a queue for one part in this many of the time.
@@ -37,9 +41,12 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
   if (excess <= Duration{}) return false;
   const Duration leaked_duration = get_queued_duration(now);
   const Duration interval = std::max(now - std::exchange(queue_time_, now), Duration{});
-  // A short queue counts too, but only a long one completes the saturation.
-  const Duration limit =
-      excess > kMinSaturatingExcess ? get_max_queued_duration() : saturation_delay_;
+  if (interval > kMaxQueueInterval) initial_excess_ = excess;
+  const bool may_be_route =
+      std::chrono::abs(excess - initial_excess_) < kMaxRouteVariation && excess < kMaxRouteExcess;
+  // Any queue counts, but only one that is long and certain completes the saturation.
+  const Duration limit = excess > kMinSaturatingExcess && !may_be_route ? get_max_queued_duration()
+                                                                        : saturation_delay_;
   queued_duration_ = interval > kMaxQueueInterval
                          ? leaked_duration
                          : std::max(leaked_duration, std::min(queued_duration_ + interval, limit));

@@ -30,6 +30,7 @@ class ShortageMeter {
   Duration saturation_delay_;
   Duration queued_duration_{};           ///< At `queue_time_`.
   TimePoint queue_time_ = kDistantPast;  ///< Of the last sample with a queue.
+  Duration initial_excess_{};            ///< Of the current queue.
   Duration reference_excess_{};  ///< At `reference_time_`. A lower one shows that the queue drains.
   TimePoint reference_time_ = kDistantPast;
   float depth_ = 0;  ///< At `depth_time_`.

@@ -27,6 +27,13 @@ TEST_F(ShortageMeterTest, RareOrShortQueuesDoNotSaturate) {
   EXPECT_FALSE(meter_.is_saturated(now_));
 }
 
+TEST_F(ShortageMeterTest, ConstantModerateDelayDoesNotSaturate) {
+  add_samples(10s, 30ms);
+  EXPECT_FALSE(meter_.is_saturated(now_));
+  add_samples(100ms, 35ms);
+  EXPECT_TRUE(meter_.is_saturated(now_));
+}
+
 TEST_F(ShortageMeterTest, SaturatedLinkReactsToTheNextQueueAtOnce) {
   add_samples(2s, 100ms);
   EXPECT_EQ(get_depth(), 1);
