@@ -134,6 +134,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
           .reported_slack = reported_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
+          .is_in_crew = links_.is_in_crew(),
           .has_met_queue = now - queue_time_ < kQueueMemory,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),

@@ -395,8 +395,9 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
                                        const Tuning& tuning) {
   // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
   const bool has_room = primary.kind == PathKind::kLocal && primary.level >= 0;
-  if (needs.is_emergency || has_room || !tuning.pairs_frames ||
-      needs.min_frame_size > kMaxPackedFrameSize)
+  // An emergency call keeps its slack for the queue of others, but may fill a link by itself.
+  const bool keeps_slack = needs.is_emergency && (needs.is_in_crew || !primary.has_full_link);
+  if (keeps_slack || has_room || !tuning.pairs_frames || needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs);
   // Single frames nearly double the bytes of a fan-out, which would make every listener late.

@@ -27,6 +27,7 @@ struct StreamNeeds {
   /// The least time that recent frames had left at the listener, apart from their wait for packing.
   std::optional<Duration> reported_slack;
   bool is_emergency = false;
+  bool is_in_crew = false;       ///< See `LinkTable::is_in_crew`.
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.
   /// The frames have recently met a queue that is longer than a burst of other packets.
   bool has_met_queue = false;

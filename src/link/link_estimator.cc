@@ -23,6 +23,8 @@ constexpr Duration kCongestionPerExcessMs = 1s;
 
 // A queue at this level cannot be drained by a decrease.
 constexpr float kMaxFloorLevel = 0.1F;
+// Between the talkspurts of a conversation, other packets measure the queue.
+constexpr Duration kMaxTalkPause = 10s;
 // A false refusal costs more than a false decrease, so a shortage has a further margin for jitter.
 constexpr int kShortageJitterFactor = 3;
 
@@ -81,8 +83,8 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const TimePoint now = sample.arrival_time;
   const Duration silence = now - voice_time_;
   if (silence > kMaxSampleAge) {
-    if (sample.has_voice) raise_ceiling_after_silence(now);
     level_ = get_start_level(now);
+    if (sample.has_voice) ceiling_ = get_ceiling(now);
   }
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
   if (!queue_.is_fresh(now)) steps_.record_pause();
@@ -91,8 +93,8 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const bool is_spike =
       queue_.add_sample(sample.send_time, sample.extra_delay, shortage_.is_saturated(now), now);
   const Duration excess = queue_.get_queue_delay() - queue_.get_threshold();
-  // Refusing talkspurts would shorten neither a route nor the queue of a file in a silence.
-  const bool is_at_floor = now - voice_time_ <= kMaxSampleAge && level_ <= kMaxFloorLevel &&
+  // Refusing talkspurts would shorten neither a route nor the queue of a link without voice.
+  const bool is_at_floor = now - voice_time_ <= kMaxTalkPause && level_ <= kMaxFloorLevel &&
                            steps_.get_step_time() == kNever;
   bool has_decreased = shortage_.add_sample(
       is_at_floor ? excess - kShortageJitterFactor * queue_.get_jitter() : Duration{}, now);
@@ -155,16 +157,17 @@ void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
       {now < settled_time_ ? kMaxSettlingLevel : 1.F, ceiling_, level_ + slope * elapsed_s});
 }
 
-void LinkEstimator::raise_ceiling_after_silence(TimePoint now) {
-  const auto silence_s =
-      static_cast<float>(to_seconds(now - std::max(voice_time_, contention_time_)));
-  ceiling_ = is_contended(now) ? std::min(1.F, ceiling_ + kSilentIncreasePerS * silence_s) : 1;
+float LinkEstimator::get_ceiling(TimePoint now) const {
+  if (now - voice_time_ <= kMaxSampleAge) return ceiling_;
+  if (!is_contended(now)) return 1;
+  const Duration silence = now - std::max(voice_time_, contention_time_);
+  return std::min(1.F, ceiling_ + kSilentIncreasePerS * static_cast<float>(to_seconds(silence)));
 }
 
 float LinkEstimator::get_start_level(TimePoint now) const {
   if (!is_contended(now)) return voice_duration_ < rules_.min_voice_duration ? 0 : 1;
   const bool is_measured = voice_duration_ >= kMinCeilingVoiceDuration && now >= settled_time_;
-  return is_measured ? kStartFraction * ceiling_ : 0;
+  return is_measured ? kStartFraction * get_ceiling(now) : 0;
 }
 
 void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received_count,
@@ -215,7 +218,7 @@ LinkLimit LinkEstimator::get_limit(TimePoint now) const {
   const float level = is_silent ? get_start_level(now) : level_;
   const float shortage_depth = shortage_.get_depth(now);
   return {.level = shortage_depth > 0 ? kMinLevel * shortage_depth : level,
-          .ceiling = ceiling_,
+          .ceiling = get_ceiling(now),
           .queue_delay = is_fresh ? queue_.get_queue_delay() : Duration{},
           .jitter = queue_.get_jitter(),
           .threshold = queue_.get_threshold(),

@@ -109,7 +109,7 @@ class LinkEstimator {
   /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
   bool decrease_level(Duration excess, TimePoint now);
   void increase_level(Duration elapsed, TimePoint now);
-  void raise_ceiling_after_silence(TimePoint now);
+  [[nodiscard]] float get_ceiling(TimePoint now) const;
   /// Returns the level at which voice starts after a silence.
   [[nodiscard]] float get_start_level(TimePoint now) const;
   [[nodiscard]] bool is_contended(TimePoint now) const {

@@ -69,8 +69,7 @@ TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
   send_packets(1s);
   send_packets(100ms, 6ms);
   pause_for(30s);
-  EXPECT_LT(get_limit().ceiling, 0.85);
-  EXPECT_FLOAT_EQ(get_limit().level, 0.7F * get_limit().ceiling);
+  EXPECT_FLOAT_EQ(get_limit().level, 0.7F);
   pause_for(31s);
   EXPECT_EQ(get_limit().level, 1);
 }
@@ -140,6 +139,16 @@ TEST_F(LinkEstimatorTest, RisesSlowlyWhileCongested) {
   EXPECT_TRUE(get_limit().is_full());
   send_packets(20s);
   EXPECT_EQ(get_limit().level, 1);
+}
+
+TEST_F(LinkEstimatorTest, CeilingOutlastsAPauseAndRecoversInALongSilence) {
+  send_packets(2s);
+  send_packets(100ms, 20ms);
+  pause_for(5s);
+  EXPECT_TRUE(get_limit().is_full());
+  EXPECT_FLOAT_EQ(get_limit().level, 0.7F * get_limit().ceiling);
+  pause_for(25s);
+  EXPECT_FALSE(get_limit().is_full());
 }
 
 TEST_F(LinkEstimatorTest, CrowdOfAFullLinkKeepsTheNextOneLow) {
