@@ -301,7 +301,8 @@ Duration LinkTable::get_base_rtt(LinkId link, ServerId relay) const {
   const std::optional<Duration> rtt = local.monitor.find_measured_rtt(relay);
   // Behind the queue of a crew, all samples of a flow may include it.
   const LinkSnapshot* snapshot = find_snapshot(link);
-  if (rtt && (!is_in_crew() || snapshot == nullptr || snapshot->backlog <= kZoneRttTolerance)) return *rtt;
+  if (rtt && (!is_in_crew() || snapshot == nullptr || snapshot->backlog <= kZoneRttTolerance))
+    return *rtt;
   const auto& homes = local.candidates.bindings;
   const auto* home = std::ranges::find(homes, relay, &RelayBinding::server);
   if (home == homes.end()) {
