@@ -31,7 +31,8 @@ class DirectMeter {
     estimator_.record_delivery(1, has_arrived ? 1 : 0, now);
   }
   /// Starts at the lowest level, because other devices may be moving to the same medium.
-  void restart_level(TimePoint now);
+  /// With `expects_shortage`, the frames have left a shortage, whose cause this path may share.
+  void restart_level(bool expects_shortage, TimePoint now);
 
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const { return estimator_.get_limit(now); }
   /// Returns by how much the route is longer than at its fastest.
@@ -43,7 +44,7 @@ class DirectMeter {
   /// The estimator of the link remembers the congestion of a shared tower, and a path's own queue
   /// is learned a round trip late.
   static constexpr LinkEstimator::Rules kRules{
-      .max_congestion_duration = 2s, .shortage_entry_delay = 600ms, .min_voice_duration = {}};
+      .max_congestion_duration = 2s, .saturation_delay = 600ms, .min_voice_duration = {}};
 
   LinkEstimator estimator_{kRules};
   Duration route_delay_{};
