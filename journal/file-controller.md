@@ -69,6 +69,7 @@ against 56.0, and a file utilization of 0.16 against 0.26.
 - Growth that rises with the square root of the rate passed that test, but used 0.06 of a link with jitter in its first 4 s.
 - Telling a radio from a shared link by the variation of the delivery rate: the senders' own control varies it too.
 - Taking a first RTT above the idle RTT for a lasting queue: jitter of 20 ms then starved the file. Only the least RTT counts.
+- Inheriting the rate of any path between the same links: a LAN path handed 2 MB/s to one through the uplink, which filled a cell in `peak_half_capacity`.
 - Measuring the stall filter in send time: a link that fell to 300 kbit/s kept 500 ms of queue for a second.
 
 ## Open

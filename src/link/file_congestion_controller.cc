@@ -29,6 +29,8 @@ constexpr double kSlowLinkShare = 0.3;
 constexpr double kMaxAllowanceDecrease = 1'000'000;
 /// A slower sender, below 2 Mbit/s, may be one of many on its link, and grows more slowly.
 constexpr double kSharedRate = 250'000;
+/// A path with less than this part of the round trip, as within a LAN, has another bottleneck.
+constexpr double kMinRouteRatio = 0.67;
 
 // The startup.
 
@@ -176,7 +178,8 @@ void FileCongestionController::set_conditions(const Conditions& conditions, Time
 void FileCongestionController::inherit_rate(const FileCongestionController& predecessor,
                                             bool is_current) {
   const Setting& other = predecessor.setting_;
-  if (is_current || other.rate < setting_.rate) {
+  const bool has_same_route = predecessor.get_round_time() > kMinRouteRatio * get_round_time();
+  if ((is_current && has_same_route) || other.rate < setting_.rate) {
     setting_.rate = other.rate;
     setting_.is_starting = other.is_starting;
     max_delivery_rate_ = predecessor.max_delivery_rate_;

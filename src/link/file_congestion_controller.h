@@ -47,7 +47,7 @@ class FileCongestionController {
 
   void set_conditions(const Conditions& conditions, TimePoint now);
   /// Takes over the rate of `predecessor`, whose path has the same links. Unless that rate
-  /// `is_current`, it applies only if it is lower.
+  /// `is_current` and that of a similar route, it applies only if it is lower.
   void inherit_rate(const FileCongestionController& predecessor, bool is_current);
   /// Starts low again, because the rate is outdated.
   void restart_rate(TimePoint now);
