@@ -384,15 +384,14 @@ void add_faster_copy(const PathSelection& selection, const PathSnapshot& primary
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
   if (needs.has_thin_link) return -needs.deadline;
   if (primary.shares_gateway_uplink) return kGatewayPackingReserve;
-  // A queue that one device sees is mostly the transmission time of its own packets.
-  if (!needs.is_in_crew && primary.kind != PathKind::kLocal &&
-      primary.queue_delay <= kLongQueueDelay) {
+  if (primary.kind == PathKind::kLocal) return kPackingReserve;
+  // A short queue that one device sees is mostly the transmission time of its own packets.
+  if (!needs.is_in_crew && !(needs.is_emergency && primary.has_full_link)) {
+    if (primary.queue_delay > kLongQueueDelay) return kPackingReserve;
     return kPackingReserve + primary.queue_delay +
            (needs.has_met_queue ? kThinLinkPackingReserve : Duration{});
   }
-  if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue ||
-      !needs.is_in_crew)
-    return kPackingReserve;
+  if (!is_scarce(primary) || !needs.has_met_queue) return kPackingReserve;
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
 }
 
