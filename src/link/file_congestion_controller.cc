@@ -41,6 +41,7 @@ constexpr double kMinInitialTime = 0.07;
 constexpr double kDistantInitialWindow = 15'000;
 /// Beside calls and after a move: about the rate of one call.
 constexpr double kCautiousInitialWindow = 950;
+constexpr double kMinCautiousTime = 0.025;
 /// The queue that a round trip of the startup may build: without calls, and on a shared link.
 constexpr double kStartupDelay = 0.070;
 constexpr double kSharedStartupDelay = 0.012;
@@ -49,6 +50,8 @@ constexpr double kSharedStartupDelay = 0.012;
 constexpr double kSlackRatio = 0.7;
 constexpr double kSlackRtt = 0.110;
 constexpr double kMinCallStartupDelay = 0.009;
+/// The least while those calls are silent.
+constexpr double kSilentCallStartupDelay = 0.030;
 /// A mean queue of `kBusyDelay` may be other traffic. The growth then takes `kRampRoundCount` round
 /// trips of `kRampRoundTime`, in which senders that start together notice each other.
 constexpr double kBusyDelay = 0.0007;
@@ -444,8 +447,12 @@ double FileCongestionController::get_startup_growth_delay(TimePoint now) const {
   if (is_link_slow()) return kMinGrowthDelay;
   double delay = kStartupDelay;
   if (conditions_.serves_calls) {
-    delay = std::max(kSlackRatio * (kSlackRtt - get_round_time()),
-                     kMinCallStartupDelay * get_growth_scale(setting_.rate));
+    // Beyond `kSlackRtt`, frames are not paired, and the growth per second stays the same.
+    const double scale = square(std::max(get_round_time() / kSlackRtt, 1.0));
+    const double min_delay = conditions_.has_voice
+                                 ? kMinCallStartupDelay * scale * get_growth_scale(setting_.rate)
+                                 : kSilentCallStartupDelay;
+    delay = std::max(kSlackRatio * (kSlackRtt - get_round_time()), min_delay);
   }
   if (conditions_.is_link_shared || now < setting_.headroom_end_time) delay = kSharedStartupDelay;
   return delay * get_startup_ramp() + 2 * get_spare_delay() +
@@ -535,7 +542,7 @@ double FileCongestionController::get_spare_delay() const {
 double FileCongestionController::get_initial_rate(TimePoint now) const {
   const double time = get_round_time();
   if (conditions_.serves_calls || to_seconds(now - move_time_) < kMoveDuration)
-    return kCautiousInitialWindow / std::max(time, kMaxVoiceRtt / 4);
+    return kCautiousInitialWindow / std::max(time, kMinCautiousTime);
   return (time > kMaxVoiceRtt ? kDistantInitialWindow : kInitialWindow) /
          std::max(time, kMinInitialTime);
 }
