@@ -55,3 +55,5 @@ Other attempts:
 - When both ends lose Wi-Fi, frames take a relay by the delay to the listener's failed link, and that media suspends the direct path that is in time.
   Over six seeds, `stalls_after_failover` has 0.915 on time and 44 `slow_resume` violations. The first core has 0.931 and 6.
 - The targets of 0.1% of basic and 1.5% of field seeds are not met.
+- An emergency call that overloads its link alone gets 0.19 to 0.27 of its frames over five seeds, against its test's limit of 0.25 on seed 1. The
+  transmission time of its pairs passes for a longer route, which ends the packing.

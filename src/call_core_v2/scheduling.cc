@@ -383,10 +383,13 @@ void add_faster_copy(const PathSelection& selection, const PathSnapshot& primary
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
   if (needs.has_thin_link) return -needs.deadline;
+  // An emergency call is never refused, so only pairs end the queue that it causes alone.
+  if (needs.is_emergency && !needs.is_in_crew && primary.has_full_link && needs.has_met_queue)
+    return -needs.deadline;
   if (primary.shares_gateway_uplink) return kGatewayPackingReserve;
   if (primary.kind == PathKind::kLocal) return kPackingReserve;
   // A short queue that one device sees is mostly the transmission time of its own packets.
-  if (!needs.is_in_crew && !(needs.is_emergency && primary.has_full_link)) {
+  if (!needs.is_in_crew) {
     if (primary.queue_delay > kLongQueueDelay) return kPackingReserve;
     return kPackingReserve + primary.queue_delay +
            (needs.has_met_queue ? kThinLinkPackingReserve : Duration{});
