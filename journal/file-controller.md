@@ -80,4 +80,5 @@ against 56.0, and a file utilization of 0.16 against 0.26.
 - Beside a call with a round trip above 100 ms, the startup takes about 10 s. A faster one is at full rate when
   `FieldTest.TransferYieldsWhenTheRateDrops` cuts the link to 15%. One round trip of bytes then delays the feedback by over 300 ms, and P1 stops
   the peer's frames. The first core fails that test too if its file starts 7 s earlier.
-- sim-4 remains, in 10 of 50 runs against 1 on the first core: the file is at its floor, and voice alone offers more than the link's rate.
+- sim-4 remains: the file is at its floor, and voice and checks alone offer more than the link's rate. Late frames that measure the queue every 100 ms were most of
+  that. Spacing them by 1.5 times their lateness took seven thin scenarios, 40 seeds each, from 78 stuck transfers to 44, and from 35 stuck calls to 9.

@@ -381,6 +381,17 @@ TEST_F(ScheduleFrameTest, DropsLateFramesButMeasuresTheQueue) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
 }
 
+TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
+  add_frame(kNow - 20ms);
+  add_frame(kNow);
+  path_.base_delay = 500ms;
+  path_.kind = PathKind::kRelayed;
+  history_.send_time = kNow - 400ms;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
+  history_.send_time = kNow - 800ms;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
+}
+
 TEST_F(ScheduleFrameTest, OmitsFramesThatWaitedTooLongForAPath) {
   for (const Duration age : {80ms, 60ms, 40ms, 20ms}) add_frame(kNow - age);
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
