@@ -81,4 +81,5 @@ against 56.0, and a file utilization of 0.16 against 0.26.
   `FieldTest.TransferYieldsWhenTheRateDrops` cuts the link to 15%. One round trip of bytes then delays the feedback by over 300 ms, and P1 stops
   the peer's frames. The first core fails that test too if its file starts 7 s earlier.
 - sim-4 remains: the file is at its floor, and voice and checks alone offer more than the link's rate. Late frames that measure the queue every 100 ms were most of
-  that. Spacing them by 1.5 times their lateness took seven thin scenarios, 40 seeds each, from 78 stuck transfers to 44, and from 35 stuck calls to 9.
+  that. Spacing them by their lateness took seven thin scenarios, 40 seeds each, from 76 stuck transfers to 61, and from 28 stuck calls to 15.
+  With 1.5 times that, an emergency call on a thin link delivered too few frames.
