@@ -18,7 +18,12 @@ bool PathDemand::is_timely(Duration base_delay) const {
 
 bool lacks_timely_backup(const Path& path, const PathTable& table, const PathDemand& demand) {
   const std::optional<Duration> delay = table.find_backup_relay_delay(path);
-  return delay && !demand.is_timely(*delay + kMinRelayedSlack);
+  if (!delay) return false;
+  // A slow access link delays a direct path as much as a relayed one.
+  const std::optional<Duration> gain = table.get_direct_gain();
+  if (gain && *gain < kMinRelayedSlack)
+    return !demand.is_timely(*delay) && demand.is_timely(*delay - *gain - kMinRelayedSlack);
+  return !demand.is_timely(*delay + kMinRelayedSlack);
 }
 
 CheckSituation assess_situation(const PathTable& table, const PathMetrics& metrics,

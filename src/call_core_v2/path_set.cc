@@ -229,6 +229,7 @@ void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t t
   const Duration rtt =
       context_.input_clock.get_arrival_time(now) - challenge.send_time - response.delay;
   record_rtt(*path, rtt, /*restarts=*/!path->has_lease(now) || path->base_rtt == Duration{});
+  table_.record_direct_gain(*path);
   path->baseline.add_sample(challenge.send_time, timestamp, response.delay, now);
   path->lease_time = std::max(path->lease_time, challenge.send_time);
   path->is_triggered = false;

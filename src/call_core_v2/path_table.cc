@@ -97,6 +97,12 @@ std::optional<Duration> PathTable::find_backup_relay_delay(const Path& path) con
   return remote->pool_delay + delays[std::min<std::size_t>(1, delays.size() - 1)];
 }
 
+void PathTable::record_direct_gain(const Path& path) {
+  if (path.kind != PathKind::kDirect) return;
+  if (const std::optional<Duration> delay = find_backup_relay_delay(path))
+    direct_gain_ = std::max(direct_gain_.value_or(Duration{}), *delay - path.base_rtt / 2);
+}
+
 void PathTable::release_traffic(Path& path) {
   if (path.traffic && path.traffic->flow) links_.close_hop(path.traffic->flow->get_hop());
   path.traffic.reset();

@@ -37,6 +37,11 @@ class PathTable {
   /// Returns the one-way delay between the links of the direct `path` through their second nearest
   /// relay, or their only one, if both have measured the pool.
   [[nodiscard]] std::optional<Duration> find_backup_relay_delay(const Path& path) const;
+  /// Updates `get_direct_gain` from `path`, whose RTT has just been measured.
+  void record_direct_gain(const Path& path);
+  /// Returns the most by which a direct Internet path has been faster than its backup relay. It
+  /// outlasts moves, since it depends on the distance of the servers.
+  [[nodiscard]] std::optional<Duration> get_direct_gain() const { return direct_gain_; }
 
   void set_peer_candidates(CandidateSet set);
   /// Applies the current local links and pool map.
@@ -75,6 +80,7 @@ class PathTable {
   std::uint32_t next_path_id_ = 0;
   std::vector<Path> paths_;
   CandidateSet peer_candidates_;
+  std::optional<Duration> direct_gain_;
   absl::InlinedVector<LocalEnd, 2> local_ends_;
 };
 
