@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kFeedbackLead = 100ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
+// Files cause a shorter queue whenever they find the capacity.
+constexpr Duration kMaxReportBacklog = 10ms;
 // A suspect path fails after this long without an answer.
 constexpr Duration kMaxSuspectDuration = 300ms;
 // A direct path keeps its estimates over the pauses of a conversation.
@@ -48,18 +50,17 @@ auto rank_control_path(const PathSnapshot& path) {
                     path.state == PathState::kSuspect, path.is_relay_in_doubt, path.cost);
 }
 
-/// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
-/// if it is congested and no standby could take the frames.
+/// The interval bounds the gap that a dead relay causes. Reports load the downlink of `link`, so
+/// they are rarer on a full link, and rarer still if no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
   if (own == links.end() || own->is_forwarding) return kPrimaryRequestInterval;
-  const bool is_congested = own->uplink.is_congested || own->downlink.is_congested;
-  if (!is_congested && !own->downlink.is_settling) return kPrimaryRequestInterval;
+  if (own->backlog <= kMaxReportBacklog) return kPrimaryRequestInterval;
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby || !is_congested ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+  return has_standby ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
 }
 
 }  // namespace
