@@ -145,7 +145,7 @@ Duration PathMetrics::get_uplink_delay(const Path& path) const {
   const LinkSnapshot* link = links_.find_snapshot(path.link);
   // The estimator knows only the queue that recent flows have met.
   const LinkReachability& proofs = context_.directory.get_reachability(path.link);
-  return links_.get_base_rtt(path.link, path.get_relay()) / 2 +
+  return get_relay_delay(path) +
          std::max(link == nullptr ? Duration{} : link->uplink.queue_delay + link->uplink.threshold,
                   proofs.queueing_delay - proofs.min_downlink_queue);
 }
@@ -224,8 +224,7 @@ PathStatus PathMetrics::make_status(const Path& path, bool is_active, TimePoint 
 
 Duration PathMetrics::get_base_delay(const Path& path) const {
   if (path.is_relayed()) {
-    return links_.get_base_rtt(path.link, path.get_relay()) / 2 +
-           get_listener_delay(path.get_relay());
+    return get_relay_delay(path) + get_listener_delay(path.get_relay());
   }
   if (path.traffic && path.traffic->meter)
     return path.base_rtt / 2 + path.traffic->meter->get_route_delay();

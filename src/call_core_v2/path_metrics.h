@@ -28,6 +28,10 @@ class PathMetrics {
   [[nodiscard]] bool may_send_media(const Path& path, TimePoint now) const;
   /// Returns whether `path` allows media now, and for long enough that an answer can arrive.
   [[nodiscard]] bool is_ready(const Path& path, TimePoint now) const;
+  /// Returns the one-way delay to the relay of `path` without queues.
+  [[nodiscard]] Duration get_relay_delay(const Path& path) const {
+    return links_.get_base_rtt(path.link, path.get_relay()) / 2;
+  }
   /// Returns how long a packet takes to the relay of `path`.
   [[nodiscard]] Duration get_uplink_delay(const Path& path) const;
   /// Returns the one-way delay to the peer without queues.

@@ -366,8 +366,9 @@ std::optional<FlowHeader> PathSet::prepare_flow(PathId id, FlowOptions options, 
   const TimePoint known_time = is_deferred ? flow.get_echo_time() : flow.get_handover_time();
   const std::optional<Handover> handover = ledger_.make_handover(
       path->get_relay(), flow.may_be_forgotten(now) ? kDistantPast : known_time,
-      now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr);
-  if (handover && path->state == PathState::kUnvalidated)
+      now + metrics_.get_uplink_delay(*path), is_deferred ? &primary->get_address() : nullptr,
+      metrics_.get_relay_delay(*path));
+  if (handover && !path->is_in_doubt() && now - path->traffic->request_time > kMaxRequestInterval)
     path->traffic->proof_end_time = now + metrics_.get_listener_timeout(*path);
   path->traffic->next_packet = {
       .options = options, .is_complete = !is_deferred, .fan_out_relay = fan_out_relay};
@@ -415,8 +416,9 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
   }
   if (path.is_relayed()) {
     // The relay selects the links, so the media may have gone to any of them.
+    const Duration relay_delay = metrics_.get_relay_delay(path);
     for (const LinkCandidates& link : table_.get_peer_candidates().links)
-      ledger_.record_media(link.id, path.far_end, now);
+      ledger_.record_media(link.id, path.far_end, now, relay_delay);
     return;
   }
   if (is_voice && !traffic.meter) traffic.meter = std::make_unique<DirectMeter>();

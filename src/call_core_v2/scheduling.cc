@@ -325,7 +325,7 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
     add_copy(selection.find_copy_path(primary, standby->id));
   }
   // The relay may have failed, alone or with the link.
-  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !is_scarce(primary)) {
+  if (primary.state == PathState::kSuspect && !is_undeliverable(primary)) {
     add_copy(selection.find_other_relay(primary, primary.link));
     if (standby != nullptr && standby->state == LinkState::kUp &&
         standby->uplink.queue_delay < kLongQueueDelay)
@@ -415,7 +415,7 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   add_copies(selection, *primary, needs, tuning, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
   if (needs.has_failed_over || (current != nullptr && primary->link != current->link) ||
-      primary->queue_delay >= kLongQueueDelay || is_scarce(*primary)) {
+      primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
     });

@@ -39,8 +39,11 @@ MediaLedger::Record& MediaLedger::ensure_record(LinkId link, const FarEnd& far_e
   return record != records_.end() ? *record : records_.emplace_back(Record{link, far_end});
 }
 
-void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now) {
-  ensure_record(link, far_end).media.record_media(now);
+void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now,
+                               Duration relay_delay) {
+  Record& record = ensure_record(link, far_end);
+  record.media.record_media(now);
+  record.relay_delay = std::min(record.relay_delay, relay_delay);
 }
 
 void MediaLedger::suspend_link(LinkId link, TimePoint now) {
@@ -75,7 +78,9 @@ void MediaLedger::record_report(ServerId relay, const FlowReport& report, TimePo
   const UnansweredMedia media = known->media;
   for (LinkMask links = unanswered.suspended_links; links != 0; links &= links - 1) {
     Record& record = ensure_record(static_cast<LinkId>(std::countr_zero(links)), relay);
-    if (record.media.is_empty()) record.media = media;
+    if (!record.media.is_empty()) continue;
+    record.media = media;
+    record.relay_delay = {};
   }
   for (Record& record : records_) {
     if (record.far_end != FarEnd(relay)) continue;
@@ -102,7 +107,8 @@ void MediaLedger::remove_expired_records(TimePoint now) {
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
                                                    TimePoint arrival_time,
-                                                   const SocketAddress* excluded_address) const {
+                                                   const SocketAddress* excluded_address,
+                                                   Duration relay_delay) const {
   Handover handover;
   bool is_needed = false;
   TimePoint last_time = kDistantPast;
@@ -114,7 +120,9 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
     if (excluded_address != nullptr && far_end == FarEnd(*excluded_address)) continue;
     last_time = std::max(last_time, media.get_last_time());
     is_needed |= media.get_last_time() > handover_time;
-    const Duration age = arrival_time - media.get_first_time();
+    // The media left the other relay one hop after it was sent, as this packet will.
+    const Duration age =
+        arrival_time - media.get_first_time() - std::min(record.relay_delay, relay_delay);
     const bool is_expired = age >= kUnansweredMediaLimit;
     if (is_expired) handover.suspended_links |= get_link_bit(record.link);
     // The age applies to all links, so it covers those that only the other relay knows.

@@ -48,8 +48,8 @@ class MediaLedger {
  public:
   using FarEnd = std::variant<ServerId, SocketAddress>;
 
-  /// `link` is the peer's.
-  void record_media(LinkId link, const FarEnd& far_end, TimePoint now);
+  /// `link` is the peer's. `relay_delay` is the base delay to `far_end`, if that is a relay.
+  void record_media(LinkId link, const FarEnd& far_end, TimePoint now, Duration relay_delay = {});
   void record_answer(const SocketAddress& address, TimePoint send_time);
   /// Makes every relay wait for a recent answer of `link`.
   void suspend_link(LinkId link, TimePoint now);
@@ -59,17 +59,18 @@ class MediaLedger {
   void remove_expired_records(TimePoint now);
 
   /// Returns what `relay` must be told, if other paths have had unanswered media after
-  /// `handover_time`. The packet with it reaches the relay at `arrival_time`. Ignores the media to
-  /// `excluded_address`.
+  /// `handover_time`. The packet with it reaches the relay at `arrival_time`, and `relay_delay` is
+  /// the base delay of that hop. Ignores the media to `excluded_address`.
   [[nodiscard]] std::optional<Handover> make_handover(
       ServerId relay, TimePoint handover_time, TimePoint arrival_time,
-      const SocketAddress* excluded_address = nullptr) const;
+      const SocketAddress* excluded_address = nullptr, Duration relay_delay = {}) const;
 
  private:
   struct Record {
     LinkId link{};
     FarEnd far_end;
     UnansweredMedia media;
+    Duration relay_delay = Duration::max();  ///< The least of all media.
     /// The relay's last report said so, and thereby named every link that is suspended.
     bool is_suspended = false;
     /// The packet with the longest transit time to the relay, among those that arrived within
