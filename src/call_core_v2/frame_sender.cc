@@ -115,7 +115,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
   needs.has_moved = now - move_time_ < kMinMoveInterval;
-  needs.has_late_frames = now - late_time_ < kLateFrameMemory;
+  needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;
   needs.prefers_fan_out = sessions_.calls.prefers_fan_out(now);
   needs.reported_slack = reported_slack_;
@@ -134,6 +134,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .reported_slack = reported_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .has_met_queue = now - queue_time_ < kQueueMemory,
+          .awaits_direct_path = plan_.awaits_direct_path,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),
           .sequence_offset = call.member ? call.member->sequence_offset : 0};
@@ -188,6 +189,7 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   if (plan_.needs_retransmission && path && next && next->link != path->link &&
       next->kind != PathKind::kLocal)
     failover_end_time_ = now + kFailoverDuration;
+  if (plan_.needs_retransmission) move_time_ = now;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
   if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);

@@ -29,6 +29,9 @@ class FrameSender {
   [[nodiscard]] float get_share(TimePoint now) const;
   [[nodiscard]] std::optional<PathSnapshot> find_primary(TimePoint now) const;
   [[nodiscard]] const PathPlan& get_plan() const { return plan_; }
+  [[nodiscard]] bool has_late_frames(TimePoint now) const {
+    return now - late_time_ < kLateFrameMemory;
+  }
   [[nodiscard]] TimePoint get_next_timeout() const { return send_time_; }
 
  private:
@@ -71,7 +74,7 @@ class FrameSender {
   std::vector<Stream> streams_;
   PathPlan plan_;
   TimePoint send_time_ = kNever;         ///< Of the next incomplete packet.
-  TimePoint move_time_ = kDistantPast;   ///< When frames last left a direct path.
+  TimePoint move_time_ = kDistantPast;   ///< See `StreamNeeds::has_moved`.
   TimePoint queue_time_ = kDistantPast;  ///< See `StreamNeeds::has_met_queue`.
   TimePoint failover_end_time_ = kDistantPast;
   Duration expected_margin_{};

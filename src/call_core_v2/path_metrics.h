@@ -47,6 +47,7 @@ class PathMetrics {
   [[nodiscard]] Duration get_challenge_timeout(const Path& path) const;
   /// Returns the relayed path of `link` that is most likely to work, or null.
   [[nodiscard]] const Path* find_relayed_path(LinkId link, TimePoint now) const;
+  [[nodiscard]] bool has_spare_capacity() const { return links_.has_spare_capacity(); }
   [[nodiscard]] bool has_device_calls() const { return links_.has_calls(); }
   [[nodiscard]] TimePoint get_link_request_time(LinkId link) const {
     return links_.find_link(link)->request_time;

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kFeedbackLead = 100ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
-// Files cause a shorter queue whenever they find the capacity.
-constexpr Duration kMaxReportBacklog = 10ms;
 // A suspect path fails after this long without an answer.
 constexpr Duration kMaxSuspectDuration = 300ms;
 // A direct path keeps its estimates over the pauses of a conversation.
@@ -56,7 +54,7 @@ Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkI
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
   if (own == links.end() || own->is_forwarding) return kPrimaryRequestInterval;
-  if (own->backlog <= kMaxReportBacklog) return kPrimaryRequestInterval;
+  if (own->backlog < kMaxHarmlessBacklog / 2) return kPrimaryRequestInterval;
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
@@ -158,7 +156,8 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   } else {
     links_.get_monitor(path->link)
         .handle_flow_report(path->get_relay(), report, demand_.activity == Activity::kTalking,
-                            answer->sent_count, answer->received_count, now);
+                            answer->sent_count, answer->received_count,
+                            context_.input_clock.get_arrival_time(now));
   }
   if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);
@@ -576,6 +575,10 @@ bool PathSet::has_distant_relays() const {
 
 std::optional<PathId> PathSet::find_reply_path(LinkId link, TimePoint now) const {
   const Path* path = metrics_.find_relayed_path(link, now);
+  if (path != nullptr && !path->is_in_doubt()) return path->id;
+  // The link may only receive.
+  const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
+  if (primary != nullptr && primary->state == PathState::kUsable) return primary->id;
   return path != nullptr ? path->id : find_control_path(now);
 }
 
