@@ -197,5 +197,13 @@ TEST_F(LinkEgressTest, WorkPerPacketIsConstantWith10000WaitingSources) {
   EXPECT_LE(flush_count_, kSourceCount + 1);
 }
 
+TEST_F(LinkEgressTest, PreparationLeavesMostOfTheBurstToRecovery) {
+  add_source(Priority::kPreparation, 100000);
+  EXPECT_NEAR(measure_bytes_per_s(10s), 2000, 150);
+  const CountingSource& recovery = add_source(Priority::kRecovery, 25);
+  run_for(0s);
+  EXPECT_EQ(recovery.due_count, 0);
+}
+
 }  // namespace
 }  // namespace roamlink::v2

@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "support/test_fleet.h"
+
 namespace roamlink::v2 {
 namespace {
 
@@ -317,6 +319,43 @@ TEST_F(LinkMonitorTest, PacketsThatAreHeldToSavePowerRaiseTheCostByTheirDelay) {
   }
 
   EXPECT_GT(get_snapshot().cost, cost + 70ms);
+}
+
+TEST_F(LinkMonitorTest, ProvesAllBindingsWhenARelaySeesAnUnknownSource) {
+  link_.candidates.reflexive_addresses = {test::parse_address("203.0.113.1:5000")};
+  const auto count_proofs = [&](ServerId relay, std::string_view source) {
+    monitor_.handle_flow_report(relay,
+                                {.echo = make_hop_time(now_ - 2 * kBaseDelay),
+                                 .source = compute_address_digest(test::parse_address(source))},
+                                /*has_voice=*/true, 1, 1, now_);
+    run_for(1s);
+    return std::ranges::count(std::exchange(proofs_, {}), ProofNeed::kAllRelays);
+  };
+  EXPECT_EQ(count_proofs(kRelay, "203.0.113.1:5000"), 0);
+  EXPECT_EQ(count_proofs(kRelay, "203.0.113.1:5001"), 1);
+  EXPECT_EQ(count_proofs(kRelay, "203.0.113.1:5001"), 0);
+  link_.candidates.has_symmetric_nat = true;
+  EXPECT_EQ(count_proofs(ServerId{4}, "203.0.113.1:6000"), 0);
+  EXPECT_EQ(count_proofs(ServerId{4}, "203.0.113.1:6001"), 1);
+  EXPECT_EQ(count_proofs(ServerId{5}, "203.0.113.2:5000"), 1);
+}
+
+TEST_F(LinkMonitorTest, DelayOfAllProofsBecomesBaseDelayAfter20Seconds) {
+  const auto answer_proofs = [&](int count, Duration extra_rtt) {
+    reachability_.queueing_delay = extra_rtt;
+    for (int index = 0; index < count; ++index) {
+      run_for(4s);
+      answer_proof();
+    }
+  };
+  answer_proofs(5, 40ms);
+  answer_proofs(1, 0ms);
+  answer_proofs(5, 40ms);
+  EXPECT_EQ(get_snapshot().base_delay, kBaseDelay);
+  answer_proofs(1, 50ms);
+  EXPECT_EQ(get_snapshot().base_delay, kBaseDelay + 20ms);
+  answer_proofs(1, 0ms);
+  EXPECT_EQ(get_snapshot().base_delay, kBaseDelay);
 }
 
 }  // namespace

@@ -157,5 +157,22 @@ TEST(MediaLedgerTest, MediaExpiresWithTheProofsOfRelays) {
   EXPECT_EQ(find_age(ledger), std::nullopt);
 }
 
+TEST(MediaLedgerTest, AgeOfRelayedMediaExcludesTheShorterHopToARelay) {
+  const auto get_age = [](const MediaLedger::FarEnd& far_end, Duration first_delay,
+                          Duration second_delay) {
+    MediaLedger ledger;
+    ledger.record_media(kLink, far_end, kStart, first_delay);
+    return ledger
+        .make_handover(kOtherRelay, kDistantPast, kStart + 100ms + second_delay, nullptr,
+                       second_delay)
+        .value()
+        .unanswered_age;
+  };
+  EXPECT_EQ(get_age(kRelay, 30ms, 30ms), 100ms);
+  EXPECT_EQ(get_age(kRelay, 5ms, 30ms), 125ms);
+  EXPECT_EQ(get_age(kRelay, 30ms, 5ms), 100ms);
+  EXPECT_EQ(get_age(kPublic, 0ms, 30ms), 130ms);
+}
+
 }  // namespace
 }  // namespace roamlink::v2

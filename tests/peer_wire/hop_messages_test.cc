@@ -156,7 +156,9 @@ TEST_F(HopMessagesTest, FlowReportsRoundTripAndAreSmallerThanAnyFlowPacket) {
                             generate_optional(generate_status()),
                             generate_flag(),
                             generate_handover(),
-                            generate_optional(generate_value<FlowId>())};
+                            generate_optional(generate_value<FlowId>()),
+                            generate_optional(AddressDigest{generate_value<std::uint8_t>(),
+                                                            generate_value<std::uint8_t>()})};
     ASSERT_EQ(transcode_report(report), report);
     ASSERT_LT(seal_flow_report(report, {}, key_, buffer_).size(), min_packet_size);
   }
