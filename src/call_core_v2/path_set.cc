@@ -49,17 +49,20 @@ auto rank_control_path(const PathSnapshot& path) {
                     path.state == PathState::kSuspect, path.is_relay_in_doubt, path.cost);
 }
 
-/// The interval bounds the gap that a dead relay causes. Reports load the downlink of `link`, so
-/// they are rarer on a full link, and rarer still if no standby could take the frames.
+/// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
+/// if it has a backlog and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
   if (own == links.end() || own->is_forwarding) return kPrimaryRequestInterval;
-  if (own->backlog < kMaxHarmlessBacklog / 2) return kPrimaryRequestInterval;
+  const bool is_congested = own->uplink.is_congested || own->downlink.is_congested;
+  if (!is_congested && !own->downlink.is_settling) return kPrimaryRequestInterval;
   const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
     return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  return has_standby ? 2 * kPrimaryRequestInterval : kMaxRequestInterval;
+  return has_standby || !is_congested || own->backlog < kMaxHarmlessBacklog / 2
+             ? 2 * kPrimaryRequestInterval
+             : kMaxRequestInterval;
 }
 
 }  // namespace

@@ -337,13 +337,10 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
              (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
     add_copy(selection.find_copy_path(primary, standby->id));
   }
-  // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
+  // The relay may have failed. On a full link, a queue is likelier.
   if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
       (!is_scarce(primary) || primary.queue_delay < kMaxIdleQueueDelay)) {
     add_copy(selection.find_other_relay(primary, primary.link));
-    if (standby != nullptr && standby->state == LinkState::kUp &&
-        standby->uplink.queue_delay < kLongQueueDelay)
-      add_copy(selection.find_other_relay(primary, standby->id));
   }
   // All relays may have failed.
   if (is_recovering && primary.kind == PathKind::kRelayed && !primary.is_congested &&
@@ -428,9 +425,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
                 .suspect_time = has_answered(*primary, suspect_time) ? kNever : suspect_time};
   add_copies(selection, *primary, needs, tuning, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
-  const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
-  if ((lacks_room && primary->state != PathState::kSuspect) ||
-      (current != nullptr && primary->link != current->link) ||
+  const bool changes_link = current != nullptr && primary->link != current->link;
+  if (needs.has_failed_over || changes_link || (is_scarce(*primary) && primary->state != PathState::kSuspect) ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
@@ -442,6 +438,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
     plan.needs_retransmission = true;
     plan.probes = selection.select_probes(*primary);
   }
+  // The queue that they build there delays answers, and has the packets still.
+  if (needs.has_failed_over && current != nullptr && !changes_link) plan.needs_retransmission = false;
   return plan;
 }
 
