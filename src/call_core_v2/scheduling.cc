@@ -126,7 +126,11 @@ class PathSelection {
     // relay may also wait for a proof, and its delay may still be that to a link that has failed.
     const bool is_risky =
         best->state != PathState::kUsable || (needs_.has_moved && best->kind == PathKind::kRelayed);
-    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable && is_risky &&
+    const bool changes_only_relay = best->kind == PathKind::kRelayed &&
+                                    best->link == current->link &&
+                                    best->state != PathState::kUsable;
+    if ((current->kind != PathKind::kRelayed || changes_only_relay) &&
+        current->state == PathState::kUsable && is_risky &&
         get_health(*current) == get_health(*best)) {
       return current;
     }
@@ -426,7 +430,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   add_copies(selection, *primary, needs, tuning, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
   const bool changes_link = current != nullptr && primary->link != current->link;
-  if (needs.has_failed_over || changes_link || (is_scarce(*primary) && primary->state != PathState::kSuspect) ||
+  if (needs.has_failed_over || changes_link ||
+      (is_scarce(*primary) && primary->state != PathState::kSuspect) ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
@@ -439,7 +444,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
     plan.probes = selection.select_probes(*primary);
   }
   // The queue that they build there delays answers, and has the packets still.
-  if (needs.has_failed_over && current != nullptr && !changes_link) plan.needs_retransmission = false;
+  if (needs.has_failed_over && current != nullptr && !changes_link)
+    plan.needs_retransmission = false;
   return plan;
 }
 

@@ -145,7 +145,7 @@ TEST_F(SelectPathsTest, ProbesAndRetransmitsOncePerSuspicion) {
   suspect_primary();
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
   EXPECT_TRUE(plan_.needs_retransmission);
-  EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
+  EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
   EXPECT_THAT(plan_.probes, ElementsAre(kWifiSecondRelay, kLteSecondRelay, kLteFirstRelay));
   EXPECT_FALSE(update_plan().needs_retransmission);
   EXPECT_THAT(plan_.probes, IsEmpty());
@@ -158,12 +158,20 @@ TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
 }
 
 TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
-  needs_.has_failed_over = get_path(kWifiFirstRelay).is_congested = true;
+  get_path(kWifiFirstRelay).is_congested = true;
   suspect_primary();
-  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
 
   get_path(kWifiFirstRelay).queue_delay = 6ms;
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
+}
+
+TEST_F(SelectPathsTest, LinkThatHasJustTakenOverGetsProbesButEachPacketOnlyOnce) {
+  needs_.has_failed_over = true;
+  suspect_primary();
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
+  EXPECT_THAT(plan_.probes, testing::Contains(kWifiSecondRelay));
+  EXPECT_FALSE(plan_.needs_retransmission);
 }
 
 TEST_F(SelectPathsTest, TakesTheFirstPathThatAnswers) {
