@@ -21,7 +21,6 @@ constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kFormerAddressLifetime = 5s;
 // Likewise for proof requests, which every listener behind a queue gets.
 constexpr int kProofIntervalPerQueueDelay = 4;
-constexpr int kPeakRttSampleCount = 8;
 constexpr unsigned kTrailerCountModulus = 16;
 
 }  // namespace
@@ -62,7 +61,6 @@ void HopLink::record_answer(TimePoint send_time) {
 
 void HopLink::record_rtt(Duration rtt, TimePoint now) {
   latest_rtt_ = rtt;
-  peak_rtt_ = std::max(rtt, peak_rtt_ - (peak_rtt_ - rtt) / kPeakRttSampleCount);
   min_rtt_ = std::min(min_rtt_, rtt);
   if (rtt > base_rtt_ && now - base_rtt_time_ < kBaseRttLifetime) return;
   base_rtt_ = rtt;
@@ -102,8 +100,7 @@ Duration HopLink::get_unanswered_timeout(bool allows_long_timeout) const {
 }
 
 bool HopLink::is_answer_due(TimePoint expiry_time, TimePoint time) const {
-  // This leaves time for a second request, or for one that is as slow as recent ones.
-  return time + std::max(2 * base_rtt_, peak_rtt_) + 2 * kAnswerMargin >= expiry_time;
+  return time + 2 * (base_rtt_ + kAnswerMargin) >= expiry_time;
 }
 
 bool HopLink::needs_report(bool is_due, TimePoint now) const {

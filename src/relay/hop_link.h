@@ -99,7 +99,6 @@ class HopLink {
   TimePoint proof_request_time_ = kDistantPast;
   Duration base_rtt_ = kInitialRtt;
   Duration latest_rtt_ = kInitialRtt;
-  Duration peak_rtt_{};                 ///< Follows a longer RTT at once, and a shorter one slowly.
   Duration min_rtt_ = Duration::max();  ///< Unlike `base_rtt_`, it never rises within a queue.
   TimePoint base_rtt_time_ = kDistantPast;
   TimePoint echo_time_ = kDistantPast;
