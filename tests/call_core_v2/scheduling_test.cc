@@ -74,6 +74,20 @@ class SelectPathsTest : public testing::Test {
   PathPlan plan_;
 };
 
+TEST_F(SelectPathsTest, FasterLinkKeepsACopyAfterAFailoverUnlessItIsCongested) {
+  suspect_primary();
+  update_plan();
+  record_answer(kLteFirstRelay, kNow + 10ms);
+  EXPECT_EQ(update_plan().primary, kLteFirstRelay);
+  EXPECT_THAT(plan_.copies, ElementsAre(kWifiFirstRelay));
+
+  get_path(kWifiSecondRelay).state = PathState::kSuspect;
+  needs_.has_failed_over = true;
+  EXPECT_THAT(update_plan().copies, ElementsAre(kWifiFirstRelay));
+  links_[0].uplink.is_congested = true;
+  EXPECT_THAT(update_plan().copies, IsEmpty());
+}
+
 TEST_F(SelectPathsTest, StartsOnBothLinksThroughOneRelay) {
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
   EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay));
@@ -145,10 +159,16 @@ TEST_F(SelectPathsTest, ProbesAndRetransmitsOncePerSuspicion) {
   suspect_primary();
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
   EXPECT_TRUE(plan_.needs_retransmission);
-  EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
+  EXPECT_THAT(plan_.copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
   EXPECT_THAT(plan_.probes, ElementsAre(kWifiSecondRelay, kLteSecondRelay, kLteFirstRelay));
   EXPECT_FALSE(update_plan().needs_retransmission);
   EXPECT_THAT(plan_.probes, IsEmpty());
+}
+
+TEST_F(SelectPathsTest, StandbyWithAnsweredCopiesTakesNoSecondCopy) {
+  links_[1].takes_copies = true;
+  suspect_primary();
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
 }
 
 TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
@@ -160,7 +180,7 @@ TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
 TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
   get_path(kWifiFirstRelay).is_congested = true;
   suspect_primary();
-  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay));
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
 
   get_path(kWifiFirstRelay).queue_delay = 6ms;
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
@@ -169,9 +189,16 @@ TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
 TEST_F(SelectPathsTest, LinkThatHasJustTakenOverGetsProbesButEachPacketOnlyOnce) {
   needs_.has_failed_over = true;
   suspect_primary();
-  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
+  EXPECT_THAT(update_plan().copies, testing::Not(testing::Contains(kWifiSecondRelay)));
   EXPECT_THAT(plan_.probes, testing::Contains(kWifiSecondRelay));
   EXPECT_FALSE(plan_.needs_retransmission);
+}
+
+TEST_F(SelectPathsTest, KeepsAWorkingRelayAgainstACheaperOneThatHasNotAnswered) {
+  update_plan();
+  get_path(kWifiSecondRelay).state = PathState::kUnvalidated;
+  get_path(kWifiFirstRelay).cost = 80ms;
+  EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
 }
 
 TEST_F(SelectPathsTest, TakesTheFirstPathThatAnswers) {
