@@ -195,8 +195,8 @@ TEST_F(SelectPathsTest, LinkThatHasJustTakenOverGetsProbesButEachPacketOnlyOnce)
 }
 
 TEST_F(SelectPathsTest, KeepsAWorkingRelayAgainstACheaperOneThatHasNotAnswered) {
+  record_answer(kWifiFirstRelay, kNow);
   update_plan();
-  get_path(kWifiSecondRelay).state = PathState::kUnvalidated;
   get_path(kWifiFirstRelay).cost = 80ms;
   EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
 }
