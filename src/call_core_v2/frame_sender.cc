@@ -200,7 +200,7 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
   plan_ = select_paths(paths_.get_snapshots(now), links_.get_snapshots(), get_connection_needs(now),
                        plan_, tuning_);
   if (plan_.primary != previous) handle_new_primary(previous, now);
-  if (sessions_.frames.get_frames().empty()) return;
+  if (!plan_.needs_retransmission || sessions_.frames.get_frames().empty()) return;
 
   // All devices of a failed network do this at once, so each link takes one burst at most.
   absl::InlinedVector<LinkId, 3> used_links;
@@ -212,10 +212,8 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
     used_links.push_back(path->link);
     builder_.retransmit_frames(id, predict_min_delay(*path) + expected_margin_, now);
   };
-  if (plan_.needs_retransmission) {
-    retransmit(*plan_.primary);
-    std::ranges::for_each(plan_.copies, retransmit);
-  }
+  retransmit(*plan_.primary);
+  std::ranges::for_each(plan_.copies, retransmit);
   // On a path that has just carried frames, their report is the answer.
   for (const PathId id : plan_.probes) {
     if (paths_.needs_report(id, /*is_primary=*/true, now)) builder_.mark_probe(id, now);

@@ -451,8 +451,8 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   if (needs.has_failed_over || (changes_link && suspect_time != kNever))
     add_faster_copy(selection, *primary, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
-  if (needs.has_failed_over || changes_link ||
-      (is_scarce(*primary) && primary->state != PathState::kSuspect) ||
+  const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
+  if ((lacks_room && primary->state != PathState::kSuspect) || changes_link ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
       return std::ranges::find(paths, id, &PathSnapshot::id)->link;
@@ -464,9 +464,6 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
     plan.needs_retransmission = true;
     plan.probes = selection.select_probes(*primary);
   }
-  // The queue that they build there delays answers, and has the packets still.
-  if (needs.has_failed_over && current != nullptr && !changes_link)
-    plan.needs_retransmission = false;
   return plan;
 }
 

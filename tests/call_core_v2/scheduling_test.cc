@@ -178,20 +178,12 @@ TEST_F(SelectPathsTest, AddsNoCopyToAQueue) {
 }
 
 TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
-  get_path(kWifiFirstRelay).is_congested = true;
+  needs_.has_failed_over = get_path(kWifiFirstRelay).is_congested = true;
   suspect_primary();
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay, kWifiSecondRelay, kLteSecondRelay));
 
   get_path(kWifiFirstRelay).queue_delay = 6ms;
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
-}
-
-TEST_F(SelectPathsTest, LinkThatHasJustTakenOverGetsProbesButEachPacketOnlyOnce) {
-  needs_.has_failed_over = true;
-  suspect_primary();
-  EXPECT_THAT(update_plan().copies, testing::Not(testing::Contains(kWifiSecondRelay)));
-  EXPECT_THAT(plan_.probes, testing::Contains(kWifiSecondRelay));
-  EXPECT_FALSE(plan_.needs_retransmission);
 }
 
 TEST_F(SelectPathsTest, KeepsAWorkingRelayAgainstACheaperOneThatHasNotAnswered) {
