@@ -78,9 +78,10 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   if (primary && tuning_.refuses_talkspurts) {
     const std::pair conditions(primary->link, context.options.deadline);
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
-    // Few devices share a LAN or mesh, so a call yields there only if its frames would be late.
+    // Where few devices share the queue, a call yields only if its own frames would be late.
     tolerates_queue =
-        primary->kind == PathKind::kLocal && context.options.priority != CallPriority::kLow &&
+        (primary->kind == PathKind::kLocal || !links_.is_in_crew()) &&
+        context.options.priority != CallPriority::kLow &&
         primary->base_delay + primary->queue_delay + expected_margin_ <= context.options.deadline;
     level = primary->level;
   }
@@ -133,6 +134,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
           .reported_slack = reported_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
+          .is_in_crew = links_.is_in_crew(),
           .has_met_queue = now - queue_time_ < kQueueMemory,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),
@@ -191,7 +193,9 @@ void FrameSender::handle_new_primary(std::optional<PathId> previous, TimePoint n
   if (plan_.needs_retransmission) move_time_ = now;
   if (path && path->kind == PathKind::kRelayed) return;
   move_time_ = now;
-  if (plan_.needs_retransmission) paths_.restart_level(*plan_.primary, now);
+  const bool has_shortage = path && path->has_shortage;
+  if (plan_.needs_retransmission || has_shortage)
+    paths_.restart_level(*plan_.primary, has_shortage, now);
 }
 
 void FrameSender::update_plan(Duration peer_margin, TimePoint now) {

@@ -400,8 +400,9 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
                                        const Tuning& tuning) {
   // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
   const bool has_room = primary.kind == PathKind::kLocal && primary.level >= 0;
-  if (needs.is_emergency || has_room || !tuning.pairs_frames ||
-      needs.min_frame_size > kMaxPackedFrameSize)
+  // An emergency call keeps its slack for the queue of others, but may fill a link by itself.
+  const bool keeps_slack = needs.is_emergency && (needs.is_in_crew || !primary.has_full_link);
+  if (keeps_slack || has_room || !tuning.pairs_frames || needs.min_frame_size > kMaxPackedFrameSize)
     return 1;
   // Single frames nearly double the bytes of a fan-out, which would make every listener late.
   if (needs.has_thin_link) return 2;
@@ -409,7 +410,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
-  const bool has_queue = primary.is_congested && needs.has_met_queue &&
+  const bool has_queue = primary.is_congested && (needs.has_met_queue || primary.has_full_link) &&
                          kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
   if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
