@@ -156,17 +156,17 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
 void LinkMonitor::check_source(Uplink& uplink, AddressDigest source, TimePoint now) {
   const std::optional<AddressDigest> previous = std::exchange(uplink.source, source);
   const LinkCandidates& own = link_.candidates;
-  if (previous == source || own.reflexive_addresses.empty() || link_.config.mapped_address) return;
+  if (own.reflexive_addresses.empty() || link_.config.mapped_address) return;
   // A symmetric NAT has another port for each relay.
+  const bool has_new_port = previous && previous->ip == source.ip && previous->port != source.port;
   const bool is_known =
       std::ranges::any_of(own.reflexive_addresses, [&](const SocketAddress& address) {
         const AddressDigest digest = compute_address_digest(address);
-        return digest == source || (digest.ip == source.ip && own.has_symmetric_nat &&
-                                    (!previous || previous->ip != source.ip));
+        return digest == source || (digest.ip == source.ip && own.has_symmetric_nat && !has_new_port);
       });
   if (is_known) return;
   mapping_check_time_ = now;
-  proof_need_ = ProofNeed::kAllRelays;
+  proof_need_ = ProofNeed::kNewMapping;
 }
 
 bool LinkMonitor::adopt_longer_route(Duration delay, TimePoint step_time, TimePoint now) {
@@ -355,7 +355,7 @@ void LinkMonitor::advance(TimePoint other_send_time, TimePoint now) {
   }
   const Duration max_delay = get_base_delay() + limit.queue_delay + get_overdue_margin(limit);
   if (health_.advance({other_send_time, max_delay, is_responsive_}, now) && is_responsive_)
-    proof_need_ = ProofNeed::kAllRelays;
+    proof_need_ = std::max(proof_need_, ProofNeed::kAllRelays);
 }
 
 std::optional<DueReport> LinkMonitor::poll_report(bool has_standby, TimePoint now) {

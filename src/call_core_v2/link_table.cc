@@ -238,7 +238,7 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   const bool is_only_link = !other || find_link(*other)->monitor.get_health().has_timeout();
   const ProofNeed need =
       link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now));
-  if (need != ProofNeed::kNone && link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
+  if (need != ProofNeed::kNone && need != ProofNeed::kNewMapping && link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
     const std::size_t size = kProofSize * (need == ProofNeed::kOneRelay ? 1 : kHomeServerCount);
     if (!link.egress.try_consume(Priority::kRecovery, size, now)) return;
   }
@@ -248,6 +248,7 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
     case ProofNeed::kOneRelay:
       return context_.directory.poll_relay(link.get_id(), now);
     case ProofNeed::kAllRelays:
+    case ProofNeed::kNewMapping:
       return context_.directory.refresh_bindings(link.get_id(), now);
   }
 }

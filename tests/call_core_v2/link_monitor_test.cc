@@ -342,15 +342,16 @@ TEST_F(LinkMonitorTest, ProvesAllBindingsWhenARelaySeesAnUnknownSource) {
                                 {.echo = make_hop_time(now_ - 2 * kBaseDelay),
                                  .source = compute_address_digest(test::parse_address(source))},
                                 /*has_voice=*/true, 1, 1, now_);
-    run_for(1s);
-    return std::ranges::count(std::exchange(proofs_, {}), ProofNeed::kAllRelays);
+    run_for(10ms);
+    answer_proof();
+    return std::ranges::count(std::exchange(proofs_, {}), ProofNeed::kNewMapping);
   };
   EXPECT_EQ(count_proofs(kRelay, "203.0.113.1:5000"), 0);
   EXPECT_EQ(count_proofs(kRelay, "203.0.113.1:5001"), 1);
-  EXPECT_EQ(count_proofs(kRelay, "203.0.113.1:5001"), 0);
   link_.candidates.has_symmetric_nat = true;
   EXPECT_EQ(count_proofs(ServerId{4}, "203.0.113.1:6000"), 0);
   EXPECT_EQ(count_proofs(ServerId{4}, "203.0.113.1:6001"), 1);
+  EXPECT_EQ(count_proofs(ServerId{4}, "203.0.113.1:6001"), 0);
   EXPECT_EQ(count_proofs(ServerId{5}, "203.0.113.2:5000"), 1);
 }
 
