@@ -162,7 +162,8 @@ void LinkMonitor::check_source(Uplink& uplink, AddressDigest source, TimePoint n
   const bool is_known =
       std::ranges::any_of(own.reflexive_addresses, [&](const SocketAddress& address) {
         const AddressDigest digest = compute_address_digest(address);
-        return digest == source || (digest.ip == source.ip && own.has_symmetric_nat && !has_new_port);
+        return digest == source ||
+               (digest.ip == source.ip && own.has_symmetric_nat && !has_new_port);
       });
   if (is_known) return;
   mapping_check_time_ = now;

@@ -43,9 +43,10 @@ struct Crowd {
 /// What the directory client should send on a link that may have failed.
 enum class ProofNeed : std::uint8_t {
   kNone,
-  kOneRelay,   ///< One request, whose answer shows a new NAT mapping or the link's return.
-  kAllRelays,  ///< Repeated requests, whose timeouts show that the link is down.
-  kNewMapping,  ///< As `kAllRelays`, but whatever the budget, because the bindings are known to be stale.
+  kOneRelay,    ///< One request, whose answer shows a new NAT mapping or the link's return.
+  kAllRelays,   ///< Repeated requests, whose timeouts show that the link is down.
+  kNewMapping,  ///< As `kAllRelays`, but whatever the budget, because the bindings are known to be
+                ///< stale.
 };
 
 /// The health, the estimators and the link reports of one local link. Bindings and proofs belong to

@@ -31,8 +31,13 @@ Tier get_tier(const RankedLink& link) {
   return link.is_dependent ? Tier::kDependent : Tier::kHealthy;
 }
 
-bool has_room_for_copies(const RankedLink& link) {
-  if (link.snapshot.state != LinkState::kUp || link.is_dependent || link.is_metered) return false;
+bool has_room_for_copies(const RankedLink& link, const RankedLink& preferred) {
+  // Loss may rank a slow link first, whose frames are then all late.
+  const bool rescues_frames =
+      preferred.has_late_frames && link.snapshot.base_delay < preferred.snapshot.base_delay;
+  if (link.snapshot.state != LinkState::kUp || (link.is_dependent && !rescues_frames) ||
+      link.is_metered)
+    return false;
   // Only its copies can show that a lossy link has recovered, and they build no queue.
   return get_tier(link) == Tier::kLossy ||
          (link.snapshot.backlog <= kMaxCopyBacklog && !link.snapshot.is_full());
@@ -57,7 +62,8 @@ void rank_links(std::span<RankedLink> links, std::optional<LinkId> incumbent) {
     if (index == 1 && link.has_bindings) role = LinkRole::kStandby;
     link.snapshot.role = role;
     // The preferred link takes the copies of a direct path on the standby.
-    link.snapshot.takes_copies = role <= LinkRole::kStandby && has_room_for_copies(link);
+    link.snapshot.takes_copies =
+        role <= LinkRole::kStandby && has_room_for_copies(link, links.front());
   }
 }
 

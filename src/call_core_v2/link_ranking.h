@@ -13,6 +13,7 @@ struct RankedLink {
   bool has_reached_pool = false;  ///< A server has answered on its current address.
   bool is_dependent = false;
   bool is_metered = false;
+  bool has_late_frames = false;  ///< The device has recently received late frames.
 };
 
 /// Sorts `links` from the best to the worst, and sets the `role` and `takes_copies` of their

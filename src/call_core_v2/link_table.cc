@@ -128,15 +128,16 @@ void LinkTable::handle_trailer(LinkId id, ServerId relay, const HopTrailer& trai
 
 void LinkTable::update_ranking(TimePoint now) {
   absl::InlinedVector<RankedLink, 4> ranking;
+  const bool has_late_frames = now - late_time_ < kLateFrameMemory;
   for (MonitoredLink* link : links_) {
     const LinkReachability& reachability = context_.directory.get_reachability(link->get_id());
-    ranking.push_back(
-        {.snapshot = link->monitor.get_snapshot(now),
-         .has_bindings =
-             !reachability.bindings.empty() && !is_unrouted_bridge(link->config, reachability),
-         .has_reached_pool = link->monitor.has_reached_pool(),
-         .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
-         .is_metered = link->config.is_metered && now - late_time_ >= kLateFrameMemory});
+    ranking.push_back({.snapshot = link->monitor.get_snapshot(now),
+                       .has_bindings = !reachability.bindings.empty() &&
+                                       !is_unrouted_bridge(link->config, reachability),
+                       .has_reached_pool = link->monitor.has_reached_pool(),
+                       .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
+                       .is_metered = link->config.is_metered && !has_late_frames,
+                       .has_late_frames = has_late_frames});
   }
   rank_links(ranking, incumbent_);
 
@@ -238,7 +239,8 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   const bool is_only_link = !other || find_link(*other)->monitor.get_health().has_timeout();
   const ProofNeed need =
       link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now));
-  if (need != ProofNeed::kNone && need != ProofNeed::kNewMapping && link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
+  if (need != ProofNeed::kNone && need != ProofNeed::kNewMapping &&
+      link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
     const std::size_t size = kProofSize * (need == ProofNeed::kOneRelay ? 1 : kHomeServerCount);
     if (!link.egress.try_consume(Priority::kRecovery, size, now)) return;
   }

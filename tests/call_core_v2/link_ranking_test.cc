@@ -51,6 +51,17 @@ TEST_F(LinkRankingTest, AssignsRolesByCost) {
                                  LinkRole::kLastResort));
 }
 
+TEST_F(LinkRankingTest, FasterDependentStandbyTakesCopiesAfterLateFrames) {
+  add_link(60ms).snapshot.base_delay = 55ms;
+  add_link(80ms).snapshot.base_delay = 35ms;
+  links_[0].is_dependent = links_[1].is_dependent = true;
+  EXPECT_FALSE(has_copy_standby());
+  links_[0].has_late_frames = true;
+  EXPECT_TRUE(has_copy_standby());
+  links_[1].snapshot.base_delay = 55ms;
+  EXPECT_FALSE(has_copy_standby());
+}
+
 TEST_F(LinkRankingTest, KeepsIncumbentAgainstASlightlyCheaperLink) {
   add_link(30ms);
   add_link(21ms);
