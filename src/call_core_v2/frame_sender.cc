@@ -115,6 +115,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   }
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
+  needs.is_in_crew = links_.is_in_crew();
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;

@@ -25,6 +25,8 @@ constexpr Duration kPackingReserve = 6ms;
 // A gateway leaves this much, because its neighbors cause such a queue before they are limited.
 constexpr Duration kGatewayPackingReserve = 50ms;
 constexpr double kPackingJitterFactor = 2.5;
+// The transmission time of a further frame on a link of 80 kbit/s.
+constexpr Duration kThinLinkPackingReserve = 8ms;
 // The next second may have more jitter than that of the listener's report.
 constexpr Duration kReportedSlackReserve = 4ms;
 // Until the first report, for the transmission time and the error of the listener's clock.
@@ -33,7 +35,8 @@ constexpr Duration kUnreportedSlackReserve = 10ms;
 constexpr Duration kLateFrameMargin = 1500us;
 // A measured queue may consist of this many times the jitter.
 constexpr int kQueueJitterFactor = 3;
-// One packet in this time leaves although it will be late, so that the end of the queue shows.
+// One packet in this time, or in the queue's, leaves although it will be late, so that the end of
+// the queue shows.
 constexpr Duration kMinMeasurementInterval = 100ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
@@ -384,9 +387,18 @@ void add_faster_copy(const PathSelection& selection, const PathSnapshot& primary
 /// packet saved is worth, so behind a long queue even the oldest frame of a packet may be late.
 Duration get_packing_reserve(const PathSnapshot& primary, const StreamNeeds& needs) {
   if (needs.has_thin_link) return -needs.deadline;
+  // An emergency call is never refused, so only pairs end the queue that it causes alone.
+  if (needs.is_emergency && !needs.is_in_crew && primary.has_full_link && needs.has_met_queue)
+    return -needs.deadline;
   if (primary.shares_gateway_uplink) return kGatewayPackingReserve;
-  if (primary.kind == PathKind::kLocal || !is_scarce(primary) || !needs.has_met_queue)
-    return kPackingReserve;
+  if (primary.kind == PathKind::kLocal) return kPackingReserve;
+  // A short queue that one device sees is mostly the transmission time of its own packets.
+  if (!needs.is_in_crew) {
+    if (primary.queue_delay > kLongQueueDelay) return kPackingReserve;
+    return kPackingReserve + primary.queue_delay +
+           (needs.has_met_queue ? kThinLinkPackingReserve : Duration{});
+  }
+  if (!is_scarce(primary) || !needs.has_met_queue) return kPackingReserve;
   return primary.queue_delay > kLongQueueDelay ? -needs.frame_interval : Duration{};
 }
 
@@ -410,14 +422,16 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
   // only looks like one.
-  const bool has_queue = primary.is_congested && (needs.has_met_queue || primary.has_full_link) &&
+  const bool has_queue = ((is_scarce(primary) && needs.has_met_queue) ||
+                          (primary.is_congested && primary.has_full_link)) &&
                          kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
   if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
   }
+  const std::uint8_t max_count = primary.kind == PathKind::kLocal ? 2 : kMaxFramesPerPacket;
   return static_cast<std::uint8_t>(
-      std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, kMaxFramesPerPacket));
+      std::clamp<Duration::rep>(1 + slack / needs.frame_interval, 1, max_count));
 }
 
 std::uint8_t get_repeated_frame_count(const PathSnapshot& primary, const StreamNeeds& needs,
@@ -525,7 +539,9 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
-  if (delay > time_left && (!can_measure || now - history.send_time < kMinMeasurementInterval)) {
+  if (delay > time_left &&
+      (!can_measure ||
+       now - history.send_time < std::max(kMinMeasurementInterval, primary.queue_delay))) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }

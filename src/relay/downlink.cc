@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "relay/send_queue.h"
 
@@ -146,9 +147,13 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
     if (now < expiry_time && (sent_links & get_link_bit(binding->link)) == 0) {
       sent_links |= get_link_bit(binding->link);
       HopLink& hop = *binding->hop;
+      // Frames with a long deadline are still of use when jitter delays the answers.
+      const bool allows_jitter =
+          packet.is_realtime() && packet.delivery.options.allows_long_timeout;
       const bool is_due =
           is_unconfirmed(*binding, now) ||
-          hop.is_answer_due(get_suspension_time(*binding, packet, now), request_time);
+          hop.is_answer_due(get_suspension_time(*binding, packet, now),
+                            request_time + (allows_jitter ? hop.get_extra_rtt() : Duration{}));
       const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
       context.output.send_packet(
           *binding, packet, hop.record_packet(packet.has_media(), requests_report, interval, now),
@@ -233,10 +238,11 @@ void Downlink::handle_probe(const Packet& probe, const Context& context) {
 void Downlink::handle_report(const LinkReport& report, const Binding& binding,
                              const Context& context) {
   input_time_ = report_time_ = context.now;
-  status_ = report.status;
+  const Duration verified_queue_delay = std::exchange(status_, report.status).queue_delay;
   // A step of the listener's clock looks like a queue to it, until a proof gives it a round trip.
-  if (binding.link == report.preferred_link && !report.is_from_other_source &&
-      binding.hop->contradicts_queue(status_.queue_delay)) {
+  if (binding.link != report.preferred_link || report.is_from_other_source) {
+    status_.queue_delay = std::min(status_.queue_delay, verified_queue_delay);
+  } else if (binding.hop->contradicts_queue(status_.queue_delay)) {
     status_.queue_delay = {};
     request_proof(binding, context);
   }

@@ -259,6 +259,15 @@ TEST_F(SelectPathsTest, WorkingDirectPathYieldsOnlyToARelayThatHasAnswered) {
   EXPECT_EQ(plan_.primary, kWifiFirstRelay);
 }
 
+TEST_F(SelectPathsTest, AnswerOnAPathBeyondTheDeadlineDoesNotEndARecovery) {
+  get_path(kLteSecondRelay).base_delay = 120ms;
+  suspect_primary();
+  update_plan();
+  record_answer(kLteSecondRelay, kNow + 50ms);
+  update_plan();
+  EXPECT_EQ(plan_.primary, kWifiFirstRelay);
+}
+
 TEST(SelectEncodingTest, PairsThenShrinksThenPacksThree) {
   struct Row {
     float level;
@@ -291,6 +300,8 @@ TEST(SelectEncodingTest, PacksMoreAsTheLinkFills) {
   EXPECT_EQ(select_encoding(path, kElasticNeeds, {}).frames_per_packet, 1);
   StreamNeeds needs = kElasticNeeds;
   needs.has_met_queue = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  needs.is_in_crew = true;
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
   path.queue_delay = 30ms;
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 3);
