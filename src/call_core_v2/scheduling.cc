@@ -129,7 +129,11 @@ class PathSelection {
     // relay may also wait for a proof, and its delay may still be that to a link that has failed.
     const bool is_risky =
         best->state != PathState::kUsable || (needs_.has_moved && best->kind == PathKind::kRelayed);
-    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable && is_risky &&
+    const bool changes_only_relay = best->kind == PathKind::kRelayed &&
+                                    best->link == current->link &&
+                                    best->state != PathState::kUsable;
+    if ((current->kind != PathKind::kRelayed || changes_only_relay) &&
+        current->state == PathState::kUsable && is_risky &&
         get_health(*current) == get_health(*best)) {
       return current;
     }

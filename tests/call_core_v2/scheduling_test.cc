@@ -186,6 +186,13 @@ TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
 }
 
+TEST_F(SelectPathsTest, KeepsAWorkingRelayAgainstACheaperOneThatHasNotAnswered) {
+  record_answer(kWifiFirstRelay, kNow);
+  update_plan();
+  get_path(kWifiFirstRelay).cost = 80ms;
+  EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
+}
+
 TEST_F(SelectPathsTest, TakesTheFirstPathThatAnswers) {
   suspect_primary();
   update_plan();
