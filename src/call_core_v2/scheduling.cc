@@ -541,7 +541,7 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
   // A queue that has stood since the path's first packet is part of its base delay.
   const Duration measurement_interval =
-      std::max({kMinMeasurementInterval, primary.queue_delay, delay - time_left});
+      std::max({kMinMeasurementInterval, primary.queue_delay, delay - 2 * time_left});
   if (delay > time_left && (!can_measure || now - history.send_time < measurement_interval)) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};

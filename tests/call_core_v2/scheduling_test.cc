@@ -393,7 +393,7 @@ TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
   add_frame(kNow);
   path_.base_delay = 500ms;
   path_.kind = PathKind::kRelayed;
-  history_.send_time = kNow - 300ms;
+  history_.send_time = kNow - 200ms;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
   history_.send_time = kNow - 800ms;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
