@@ -68,3 +68,10 @@ handover in every packet of both flows.
 
 A direct call on two links cost the relays more than a relayed call on one, because its copies took a relay. They now take a
 direct path that shares neither link with the primary, if one has a lease.
+
+A standby that shares a link with the primary normally takes no copies. After reports of late frames it does, if it is faster.
+
+## Proofs
+
+- A proof after a detected new mapping bypasses the budget (`ProofNeed::kNewMapping`), because the bindings are stale until it arrives.
+- A link whose proofs have had a higher RTT for 20 s has a longer route, and not a queue.
