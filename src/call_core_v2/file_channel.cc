@@ -124,9 +124,14 @@ std::span<const FilePath> FileChannel::get_file_paths(TimePoint now) {
   file_paths_.clear();
   for (const Option& option : options) {
     FilePath& path = file_paths_.emplace_back(option.path);
-    // A gateway limits the files of its whole crew by its own measurements.
-    path.is_link_shared = links_.is_in_crew() && !is_gateway_link(path.local_link);
     const LinkSnapshot& link = *links_.find_snapshot(path.local_link);
+    if (link.uplink.is_settling || link.backlog > kMaxHarmlessBacklog) crowd_time_ = now;
+    // With two peers, a crew is assumed only after a move, or a longer queue than files build.
+    const bool has_crew =
+        links_.is_in_crew() || (links_.has_calls() && links_.get_connection_count() > 1 &&
+                                now - crowd_time_ < kContentionMemory);
+    // A gateway limits the files of its whole crew by its own measurements.
+    path.is_link_shared = has_crew && !is_gateway_link(path.local_link);
     path.serves_calls = links_.has_calls() || link.is_forwarding || silence < kContentionMemory;
     path.has_voice = silence < kMaxTalkPause;
     path.limits_voice = option.has_shortage && path.has_voice;

@@ -69,6 +69,7 @@ class FileChannel final : public PeerChannel {
   PacketBuilder& builder_;
   absl::flat_hash_map<PathId, Usage> usages_;  ///< By `FilePath::id`.
   std::vector<FilePath> file_paths_;
+  TimePoint crowd_time_ = kDistantPast;  ///< Of the last sign of other devices on a link.
   std::size_t path_hash_ = 0;
 };
 

@@ -139,7 +139,9 @@ class PathSelection {
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
                          get_health(*current) <= Health::kShortage;
-    const Duration margin = is_held ? kMaxFrameDeadline : kSwitchMargin;
+    // Base delays are no more exact than the jitter, and a change of relays costs a handover.
+    const Duration error = current->kind == PathKind::kRelayed ? current->jitter : Duration{};
+    const Duration margin = is_held ? kMaxFrameDeadline : std::max(kSwitchMargin, error);
     return get_rank(*best, margin) < get_rank(*current) ? best : current;
   }
 

@@ -136,8 +136,9 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
   const Selection selection = select_links(packet, context);
   const Duration interval = packet.delivery.interval.value_or(Duration::zero());
   // A congested listener reports less often, and a lost report then delays a packet or two.
-  const TimePoint request_time =
-      packet.is_realtime() && status_.is_congested ? now - kFrameInterval : now + interval;
+  // Media with a long deadline tolerates queues, in which its reports are late anyway.
+  const bool saves_reports = status_.is_congested && !packet.delivery.options.allows_long_timeout;
+  const TimePoint request_time = saves_reports ? now - kFrameInterval : now + interval;
   bool has_link = false;
   for (Binding* binding : selection.selected) {
     // The proof request goes second, so that its answer covers the packet.

@@ -150,6 +150,18 @@ TEST_F(SelectPathsTest, KeepsThePrimaryUnlessAnotherIsClearlyCheaper) {
   EXPECT_FALSE(plan_.needs_retransmission);
 }
 
+TEST_F(SelectPathsTest, KeepsARelayWhoseExtraCostIsWithinItsJitter) {
+  record_answer(kWifiFirstRelay, kNow);
+  record_answer(kWifiSecondRelay, kNow);
+  ASSERT_EQ(update_plan().primary, kWifiFirstRelay);
+  get_path(kWifiFirstRelay).cost += 25ms;
+  get_path(kWifiFirstRelay).jitter = 30ms;
+  EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
+
+  get_path(kWifiFirstRelay).jitter = 3ms;
+  EXPECT_EQ(update_plan().primary, kWifiSecondRelay);
+}
+
 TEST_F(SelectPathsTest, LeavesThePreferredLinkIfItIsTooSlow) {
   get_path(kWifiFirstRelay).queue_delay = get_path(kWifiSecondRelay).queue_delay = 50ms;
   EXPECT_EQ(update_plan().primary, kLteSecondRelay);

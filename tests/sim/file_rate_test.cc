@@ -122,6 +122,16 @@ TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughPausesOfTheUplink) {
 }
 
 // A busy machine delays packets like this.
+TEST_F(SecondCoreFileRateTest, DeviceWithTwoPeersLeavesItsNewLinkToVoiceAfterAMove) {
+  const TestRun run(
+      add_upload({"duration_s=20", "measurement.window_s=4", "links.lte.rate_mbit_s=3",
+                  "populations.other={count=1, links=['wired']}",
+                  "calls.other={from='phone', to='other', pairing='in_order', start_s=1}",
+                  make_fault("a", "link_failure", "links=['wifi'], start_s=15")}));
+  // Of the 1.5 MB that LTE can carry in the window.
+  EXPECT_LE(run.summary.sent_bytes.at(2)[to_underlying(TrafficClass::kFile)], 500000U);
+}
+
 TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughStallsBesideACall) {
   const TestRun run =
       run_upload(15, {"links.lte.stall_interval_s=0.3", "links.lte.max_stall_ms=50"});
