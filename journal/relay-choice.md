@@ -75,3 +75,8 @@ A standby that shares a link with the primary normally takes no copies. After re
 
 - A proof after a detected new mapping bypasses the budget (`ProofNeed::kNewMapping`), because the bindings are stale until it arrives.
 - A link whose proofs have had a higher RTT for 20 s has a longer route, and not a queue.
+
+## A stalled probe beside a direct path
+
+Stalled probes to a relay showed a queue of 36 ms on the link until the next probe, and the speaker dropped 6 timely frames of a
+direct path (`stalls_after_failover`). A direct path with fresh samples now drops frames only for the queue that it has measured.

@@ -508,8 +508,8 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 }
 
 Duration predict_min_delay(const PathSnapshot& path) {
-  return path.base_delay +
-         std::max(Duration{}, path.queue_delay - kQueueJitterFactor * path.jitter);
+  const Duration queue_delay = path.queue_delay - path.unconfirmed_queue_delay;
+  return path.base_delay + std::max(Duration{}, queue_delay - kQueueJitterFactor * path.jitter);
 }
 
 FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const PathSnapshot& primary,
