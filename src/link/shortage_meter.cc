@@ -50,7 +50,10 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
   queued_duration_ = interval > kMaxQueueInterval
                          ? leaked_duration
                          : std::max(leaked_duration, std::min(queued_duration_ + interval, limit));
-  if (!is_saturated(now) || is_draining) return false;
+  if (!is_saturated(now)) return false;
+  // A refused talkspurt takes no samples, and must find the link saturated when it returns.
+  if (limit > saturation_delay_) assume_saturation(now);
+  if (is_draining) return false;
 
   const float previous_depth = get_depth(now);
   const auto depth = static_cast<float>(to_seconds(excess) / to_seconds(kDepthRange));

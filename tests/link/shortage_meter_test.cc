@@ -46,6 +46,12 @@ TEST_F(ShortageMeterTest, SaturatedLinkReactsToTheNextQueueAtOnce) {
   EXPECT_FALSE(meter_.is_saturated(now_));
 }
 
+TEST_F(ShortageMeterTest, SaturationOutlastsTheLongestRefusal) {
+  while (!meter_.is_saturated(now_)) add_samples(20ms, 100ms);
+
+  EXPECT_TRUE(meter_.is_saturated(now_ + 8s));
+}
+
 TEST_F(ShortageMeterTest, DrainingQueueIsNoShortage) {
   add_samples(2s, 200ms);
   for (Duration excess = 190ms; excess > 30ms; excess -= 6ms) add_samples(20ms, excess);
