@@ -516,7 +516,11 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The wait for a frame that never came is no reason to drop the others on an estimate.
   const Duration time_left =
       newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
-  const Duration delay = predict_min_delay(primary);
+  // On a link with room, a frame that may be in time, as on the listener's standby, is worth
+  // sending.
+  const Duration base_delay =
+      primary.base_delay - (primary.is_congested ? Duration{} : kDelayUncertainty);
+  const Duration delay = predict_min_delay(primary) - primary.base_delay + base_delay;
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
