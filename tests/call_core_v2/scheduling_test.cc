@@ -370,6 +370,15 @@ TEST_F(ScheduleFrameTest, DropsLateFramesButMeasuresTheQueue) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
 }
 
+TEST_F(ScheduleFrameTest, SendsAFrameThatMayBeInTimeUnlessTheLinkIsCongested) {
+  add_frame(kNow - 20ms);
+  add_frame(kNow);
+  path_.base_delay = 105ms;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
+  path_.is_congested = true;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
+}
+
 TEST_F(ScheduleFrameTest, OmitsFramesThatWaitedTooLongForAPath) {
   for (const Duration age : {80ms, 60ms, 40ms, 20ms}) add_frame(kNow - age);
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
