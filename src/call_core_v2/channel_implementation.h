@@ -81,6 +81,7 @@ class Channel::Implementation final : v2::FieldProvider, Channel::Owner {
   std::uint32_t peer_serial_;
   bool has_transfers_ = false;
   bool is_review_due_ = true;
+  bool must_announce_calls_ = false;  ///< No frame has followed the newest call list yet.
   /// Whether the primary meets the deadline of any call, and some path that of all calls.
   bool has_timely_calls_ = false;
   bool has_timely_path_ = false;

@@ -30,7 +30,10 @@ constexpr int kCopyingRelayWeight = 4;
 }  // namespace
 
 FanOutRouter::~FanOutRouter() {
-  for (const auto& [relay, home] : homes_) links_.close_hop(home.flow.get_hop());
+  for (const auto& [relay, home] : homes_) {
+    links_.close_hop(home.flow.get_hop());
+    if (home.trailing_flow) links_.close_hop(home.trailing_flow->get_hop());
+  }
 }
 
 std::size_t FanOutRouter::count_failures(ServerId FanOutRoute::*end, ServerId relay,
@@ -151,8 +154,7 @@ void FanOutRouter::record_timeout(FanOutRoute route, TimePoint now) {
   selection_time_ = kDistantPast;
 }
 
-void FanOutRouter::send_probe(bool is_primary, bool follows_requests, TimePoint now) {
-  if (follows_requests != (now - trailing_probe_time_ >= kTrailingProbeInterval)) return;
+void FanOutRouter::send_leading_probe(bool is_primary, TimePoint now) {
   const LinkSnapshot* link = links_.find_snapshot(link_);
   const bool is_frequent =
       is_primary && link != nullptr && !link->uplink.is_congested && !link->downlink.is_congested;
@@ -162,7 +164,6 @@ void FanOutRouter::send_probe(bool is_primary, bool follows_requests, TimePoint 
                       now - probe_time_))
     return;
   probe_time_ = now;
-  if (follows_requests) trailing_probe_time_ = now;
   const auto get_wait = [&](const RelayBinding& binding) {
     const auto home = homes_.find(binding.server);
     const Duration wait =
@@ -177,6 +178,25 @@ void FanOutRouter::send_probe(bool is_primary, bool follows_requests, TimePoint 
     home = homes_.emplace(relay, Home{RelayFlow(*hop)}).first;
   }
   home->second.probe_time = now;
+  send_probe(relay, home->second.flow, now);
+}
+
+void FanOutRouter::send_trailing_probe(TimePoint now) {
+  if (now - pair_.send_time < kTrailingProbeInterval) return;
+  const auto home =
+      std::ranges::find(homes_, now, [](const auto& each) { return each.second.probe_time; });
+  if (home == homes_.end()) return;
+  auto& [relay, state] = *home;
+  if (!state.trailing_flow) {
+    const std::optional<HopId> hop = links_.open_hop(link_, relay, *this);
+    if (!hop) return;
+    state.trailing_flow.emplace(*hop);
+  }
+  pair_ = {.send_time = now};
+  send_probe(relay, *state.trailing_flow, now);
+}
+
+void FanOutRouter::send_probe(ServerId relay, RelayFlow& flow, TimePoint now) {
   DirectoryClient& directory = context_.directory;
   const std::optional<SocketAddress> address = directory.find_relay_address(link_, relay);
   const SymmetricKey* key = directory.find_forwarding_key();
@@ -184,28 +204,30 @@ void FanOutRouter::send_probe(bool is_primary, bool follows_requests, TimePoint 
   DatagramBuffer buffer;
   const ByteView probe = seal_long_flow_packet({.listener = context_.own_id,
                                                 .sender_serial = directory.get_serial(),
-                                                .hop = home->second.flow.get_hop(),
+                                                .hop = flow.get_hop(),
                                                 .fields = {.requests_report = true},
                                                 .traffic_class = TrafficClass::kCheck,
                                                 .sender_link = link_},
                                                *key, buffer, now);
   links_.get_egress(link_).send_datagram({{link_, *address}, TrafficClass::kCheck, probe},
                                          Priority::kVoice, now);
-  home->second.flow.record_packet(
-      {.requests_report = true,
-       .fan_out_relay = follows_requests ? std::optional(relay) : std::nullopt},
-      now);
+  flow.record_packet({.requests_report = true}, now);
 }
 
 void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
+  const TimePoint arrival_time = context_.input_clock.get_arrival_time(now);
   for (auto& [relay, home] : homes_) {
-    if (home.flow.get_hop() != report.hop) continue;
-    const std::optional<RelayFlow::Answer> answer = home.flow.handle_report(report, now);
-    if (answer && answer->fan_out_relay) {
-      transmission_.add_sample(context_.input_clock.get_arrival_time(now) - answer->send_time -
-                                   links_.get_base_rtt(link_, relay),
-                               now);
-    } else if (answer) {
+    const bool is_trailing = home.trailing_flow && home.trailing_flow->get_hop() == report.hop;
+    if (!is_trailing && home.flow.get_hop() != report.hop) continue;
+    const std::optional<RelayFlow::Answer> answer =
+        (is_trailing ? *home.trailing_flow : home.flow).handle_report(report, now);
+    if (!answer) continue;
+    if (answer->send_time == pair_.send_time) {
+      if (!is_trailing) pair_.leading_report_time = arrival_time;
+      if (is_trailing && pair_.leading_report_time)
+        transmission_.add_sample(arrival_time - *pair_.leading_report_time, now);
+    }
+    if (!is_trailing) {
       links_.get_monitor(link_).handle_flow_report(relay, report, /*has_voice=*/true,
                                                    answer->sent_count, answer->received_count, now);
     }

@@ -53,9 +53,12 @@ class FanOutRouter final : public FlowObserver {
   void record_timeout(FanOutRoute route, TimePoint now);
 
   /// Probes one home, if a probe is due. `is_primary` is false if the link carries only copies.
-  /// Call it before and after the requests of a flush. Most probes precede them, so that the time
-  /// for which they occupy the link is no queue, and a few follow them to measure that time.
-  void send_probe(bool is_primary, bool follows_requests, TimePoint now);
+  /// Call it before the requests of a flush, so that the time for which they occupy the link is no
+  /// queue.
+  void send_leading_probe(bool is_primary, TimePoint now);
+  /// Call it after those requests. At times it repeats the leading probe, and the interval between
+  /// the two reports is that time, whatever the link's delay and queue.
+  void send_trailing_probe(TimePoint now);
   void handle_flow_report(const FlowReport& report, TimePoint now) override;
 
  private:
@@ -72,9 +75,15 @@ class FanOutRouter final : public FlowObserver {
   };
   struct Home {
     RelayFlow flow;
+    std::optional<RelayFlow> trailing_flow{};
     TimePoint probe_time = kDistantPast;
   };
+  struct ProbePair {
+    TimePoint send_time = kDistantPast;
+    std::optional<TimePoint> leading_report_time{};
+  };
 
+  void send_probe(ServerId relay, RelayFlow& flow, TimePoint now);
   /// Returns the least RTT of the reports of `route`, or an upper estimate before the first.
   [[nodiscard]] Duration get_base_rtt(FanOutRoute route) const;
   void update_copying_relay(TimePoint now);
@@ -94,7 +103,7 @@ class FanOutRouter final : public FlowObserver {
   TimePoint selection_time_ = kDistantPast;
   TimePoint report_time_ = kDistantPast;  ///< Of the last report for a listener.
   RecentMinimum transmission_;  ///< For how long the requests of one flush occupy the link.
-  TimePoint trailing_probe_time_ = kDistantPast;
+  ProbePair pair_;
   TimePoint probe_time_ = kDistantPast;
 };
 

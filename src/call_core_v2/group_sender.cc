@@ -108,13 +108,10 @@ void GroupSender::remove_link(LinkId link) {
 
 void GroupSender::flush_packets(TimePoint now) {
   std::ranges::stable_partition(requests_, &Request::has_primary);
-  const auto send_probes = [&](bool follows_requests) {
-    for (const Request& request : requests_)
-      get_router(request.link).send_probe(request.has_primary, follows_requests, now);
-  };
-  send_probes(/*follows_requests=*/false);
+  for (const Request& request : requests_)
+    get_router(request.link).send_leading_probe(request.has_primary, now);
   for (const Request& request : requests_) send_request(request);
-  send_probes(/*follows_requests=*/true);
+  for (const Request& request : requests_) get_router(request.link).send_trailing_probe(now);
   requests_.clear();
   bodies_.clear();
 }
