@@ -328,9 +328,12 @@ bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   builder_.drop_expired_packets(now);
   const bool is_reviewed = needs_review(now);
   if (is_reviewed) review_paths(now);
-  // The frames may depend on a new deadline or key.
-  if (has_new_calls && is_talking(now) && liveness_.has_confirmed_path_before()) {
+  // The frames may depend on a new deadline or key. The check that carries a list from before the
+  // talkspurt may still wait for the link's budget.
+  must_announce_calls_ |= has_new_calls;
+  if (must_announce_calls_ && is_talking(now) && liveness_.has_confirmed_path_before()) {
     if (const auto primary = sender_.find_primary(now)) builder_.send_call_list(*primary, now);
+    must_announce_calls_ = false;
   }
   sender_.send_frames(ignores_packing, now);
   if (is_reviewed) mark_due_checks(now);
