@@ -32,6 +32,10 @@ The listeners' reports do not feed the link's estimator, because they repeat one
 | Packing subtracts the lead of a faster copy from the reported slack | 37 of 800 | 33 |
 | A handover says how long its media has paused. A record from a past failure held the first frames of later talkspurts for a proof. | | Repairs the two seeds that showed it; the count did not move |
 | A faster link keeps a copy after a failover, a small group copies to a direct path in a recovery, and the reported slack overrides an estimate that would drop frames (together) | 34 of 1,200 seeds, with 36 slow resumes | 32, with 26 |
+| A thin link always takes pairs, from 14 ms. The time is the interval between the reports of a leading and a trailing probe. One probe took a longer route after a move for a thin link. | 19 unexplained losses in 1,200 seeds | 16 |
+| A call list that still waits for the link's budget goes ahead of a talkspurt. A new key had waited for 1 s behind handshakes, and the listener could open no packet. | 12 frames lost in seed 4000051 | None |
+| A frame that is late by less than the estimate's uncertainty is sent, unless the link is congested | A stuck call in seed 4000089 | None; the count of 1,200 did not move |
+| A small group takes no pairs on a link that has met no queue | 32 of 1,200 seeds; `peak_crew_channel`, seeds 5031 to 5033: 0.9836 on time | 29; 0.9865 |
 
 ## Gateways
 
@@ -46,16 +50,20 @@ The listeners' reports do not feed the link's estimator, because they repeat one
 | Attempt | Result |
 |---|---|
 | Waiting one more round trip on every single link, not only a thin one | A failure of all servers cost 360 ms. |
-| Pairs by the level instead of by contention; no pairs at all in small groups | 37 against 37 of 800; 30 against 35 of 1,200. I had taken late first frames of pairs for the main cause. |
+| Pairs by the level instead of by contention | 37 against 37 of 800 |
+| No pairs for 10 s after a late one | 32 against 32 of 1,200 |
 | Crews open direct paths at once, as a device on its own does | 28 against 35 of 1,200 seeds, but `peak_crew_channel` fell from 0.9866 to 0.9792 on time. Outside the settling time only: 31. |
 | A search for direct paths also on a congested link; checks of a group's direct paths at the priority of a recovery | 35 and 33 against 35 of 1,200 |
 
 ## Open
 
-About 2.7% of fresh group seeds fail, against a target of 0.4%. On 800 earlier seeds, more than half as many failed without a fan-out. The kinds, by frequency:
+About 2.4% of fresh group seeds fail, against a target of 0.4%. On 800 earlier seeds, more than half as many failed without a fan-out. The kinds, by frequency:
 
 - Every relay fails soon after a move, and no direct path is open yet. Opening them sooner costs the peak; see above.
 - On asymmetric links, the listener's clock margin rejects frames of 65 to 85 ms.
 - A listener is found late at its new NAT mapping, or after a long outage.
+
+A request has 4 bytes more per listener than that of the first core, so single frames of 80 bytes for six listeners no longer fit 128 kbit/s. On links of 20 ms and more, the first frames
+of the pairs are then late: `tests/known_issues/group_call_on_slow_uplink.toml` has 0.74 on time, and 0.49 with 25 ms, where the first core has 1 (three runs each).
 
 A speaker behind a gateway still sends a packet per listener.

@@ -129,13 +129,19 @@ class PathSelection {
     // relay may also wait for a proof, and its delay may still be that to a link that has failed.
     const bool is_risky =
         best->state != PathState::kUsable || (needs_.has_moved && best->kind == PathKind::kRelayed);
-    if (current->kind != PathKind::kRelayed && current->state == PathState::kUsable && is_risky &&
+    const bool changes_only_relay = best->kind == PathKind::kRelayed &&
+                                    best->link == current->link &&
+                                    best->state != PathState::kUsable;
+    if ((current->kind != PathKind::kRelayed || changes_only_relay) &&
+        current->state == PathState::kUsable && is_risky &&
         get_health(*current) == get_health(*best)) {
       return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
                          get_health(*current) <= Health::kShortage;
-    const Duration margin = is_held ? kMaxFrameDeadline : kSwitchMargin;
+    // Base delays are no more exact than the jitter, and a change of relays costs a handover.
+    const Duration error = current->kind == PathKind::kRelayed ? current->jitter : Duration{};
+    const Duration margin = is_held ? kMaxFrameDeadline : std::max(kSwitchMargin, error);
     return get_rank(*best, margin) < get_rank(*current) ? best : current;
   }
 
@@ -414,6 +420,11 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
     return 1;
   // Single frames nearly double the bytes of a fan-out, which would make every listener late.
   if (needs.has_thin_link) return 2;
+  // The listeners of a group differ in their slack, so pairs often cost a second request.
+  const bool has_idle_link = !primary.is_contended && !primary.is_congested && !needs.has_met_queue;
+  if (needs.prefers_fan_out && !needs.has_many_listeners && primary.kind == PathKind::kRelayed &&
+      has_idle_link)
+    return 1;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
@@ -539,9 +550,10 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
-  if (delay > time_left &&
-      (!can_measure ||
-       now - history.send_time < std::max(kMinMeasurementInterval, primary.queue_delay))) {
+  // A queue that has stood since the path's first packet is part of its base delay.
+  const Duration measurement_interval =
+      std::max({kMinMeasurementInterval, primary.queue_delay, delay - 2 * time_left});
+  if (delay > time_left && (!can_measure || now - history.send_time < measurement_interval)) {
     return {.action = primary.base_delay > time_left ? FramePlan::Action::kDropInfeasible
                                                      : FramePlan::Action::kDropLate};
   }
