@@ -410,7 +410,6 @@ TEST_F(ScheduleFrameTest, DropsLateFramesButMeasuresTheQueue) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
 }
 
-<<<<<<< HEAD
 TEST_F(ScheduleFrameTest, SendsAFrameThatMayBeInTimeUnlessTheLinkIsCongested) {
   add_frame(kNow - 20ms);
   add_frame(kNow);
@@ -418,7 +417,8 @@ TEST_F(ScheduleFrameTest, SendsAFrameThatMayBeInTimeUnlessTheLinkIsCongested) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
   path_.is_congested = true;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
-=======
+}
+
 TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
   add_frame(kNow - 20ms);
   add_frame(kNow);
@@ -428,7 +428,6 @@ TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
   history_.send_time = kNow - 800ms;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
->>>>>>> integration
 }
 
 TEST_F(ScheduleFrameTest, OmitsFramesThatWaitedTooLongForAPath) {
