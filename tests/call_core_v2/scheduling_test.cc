@@ -329,6 +329,16 @@ TEST(SelectEncodingTest, KeepsALargerReserveUntilTheListenerReports) {
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
+TEST(SelectEncodingTest, SmallGroupTakesPairsOnlyOnABusyLink) {
+  PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
+  path.level = 0.5F;
+  StreamNeeds needs = kElasticNeeds;
+  needs.prefers_fan_out = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  path.is_contended = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
+}
+
 TEST(SelectEncodingTest, SpendsOnlyTheReportedSlack) {
   StreamNeeds needs = kElasticNeeds;
   needs.reported_slack = 15ms;
@@ -398,6 +408,15 @@ TEST_F(ScheduleFrameTest, DropsLateFramesButMeasuresTheQueue) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
   history_.send_time = kNow - 100ms;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
+}
+
+TEST_F(ScheduleFrameTest, SendsAFrameThatMayBeInTimeUnlessTheLinkIsCongested) {
+  add_frame(kNow - 20ms);
+  add_frame(kNow);
+  path_.base_delay = 105ms;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
+  path_.is_congested = true;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
 }
 
 TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
