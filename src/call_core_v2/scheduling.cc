@@ -420,6 +420,11 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
     return 1;
   // Single frames nearly double the bytes of a fan-out, which would make every listener late.
   if (needs.has_thin_link) return 2;
+  // The listeners of a group differ in their slack, so pairs often cost a second request.
+  const bool has_idle_link = !primary.is_contended && !primary.is_congested && !needs.has_met_queue;
+  if (needs.prefers_fan_out && !needs.has_many_listeners && primary.kind == PathKind::kRelayed &&
+      has_idle_link)
+    return 1;
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
@@ -537,7 +542,11 @@ FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const Pat
   // The wait for a frame that never came is no reason to drop the others on an estimate.
   const Duration time_left =
       newest.submit_time + needs.deadline - (is_complete ? now : newest.enqueue_time);
-  const Duration delay = predict_min_delay(primary);
+  // On a link with room, a frame that may be in time, as on the listener's standby, is worth
+  // sending.
+  const Duration base_delay =
+      primary.base_delay - (primary.is_congested ? Duration{} : kDelayUncertainty);
+  const Duration delay = predict_min_delay(primary) - primary.base_delay + base_delay;
   // The answer to such a packet would come too late to keep a direct path's lease.
   const bool can_measure =
       primary.kind == PathKind::kRelayed || primary.base_delay < kUnansweredMediaLimit / 2;
