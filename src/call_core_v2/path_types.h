@@ -71,7 +71,7 @@ struct PathSnapshot {
   /// One way, end to end.
   Duration base_delay{};
   Duration queue_delay{};
-  /// The part of `queue_delay` that the link reports but recent packets of a direct path did not meet.
+  /// The part of `queue_delay` that recent packets of a direct path did not meet.
   Duration unconfirmed_queue_delay{};
   Duration jitter{};
   Duration cost{};
