@@ -79,4 +79,5 @@ A standby that shares a link with the primary normally takes no copies. After re
 ## A stalled probe beside a direct path
 
 Stalled probes to a relay showed a queue of 36 ms on the link until the next probe, and the speaker dropped 6 timely frames of a
-direct path (`stalls_after_failover`). A direct path with fresh samples now drops frames only for the queue that it has measured.
+direct path (`stalls_after_failover`). Dropping frames only for the queue that the path itself has measured repaired that run,
+but lowered an emergency call on a link of 52 kbit/s to 0.21 on time (limit 0.25), so it was not kept.

@@ -320,9 +320,7 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
     // The listener does not report its jitter, which is assumed to be the same.
     snapshot.jitter *= 2;
   } else {
-    const LinkLimit limit = get_path_limit(path, now);
-    apply_limit(limit, snapshot);
-    if (limit.is_fresh) snapshot.unconfirmed_queue_delay = snapshot.queue_delay - limit.queue_delay;
+    apply_limit(get_path_limit(path, now), snapshot);
     snapshot.has_shortage =
         path.traffic && path.traffic->meter && path.traffic->meter->has_shortage();
   }

@@ -71,8 +71,6 @@ struct PathSnapshot {
   /// One way, end to end.
   Duration base_delay{};
   Duration queue_delay{};
-  /// The part of `queue_delay` that recent packets of a direct path did not meet.
-  Duration unconfirmed_queue_delay{};
   Duration jitter{};
   Duration cost{};
   std::size_t header_size = 0;  ///< From IP to the tag.

@@ -513,8 +513,8 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
 }
 
 Duration predict_min_delay(const PathSnapshot& path) {
-  const Duration queue_delay = path.queue_delay - path.unconfirmed_queue_delay;
-  return path.base_delay + std::max(Duration{}, queue_delay - kQueueJitterFactor * path.jitter);
+  return path.base_delay +
+         std::max(Duration{}, path.queue_delay - kQueueJitterFactor * path.jitter);
 }
 
 FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const PathSnapshot& primary,

@@ -410,14 +410,6 @@ TEST_F(ScheduleFrameTest, DropsLateFramesButMeasuresTheQueue) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
 }
 
-TEST_F(ScheduleFrameTest, DropsNoFrameForALinkQueueThatThePathHasNotMet) {
-  add_frame(kNow - 20ms);
-  add_frame(kNow);
-  path_.queue_delay = 80ms;
-  path_.unconfirmed_queue_delay = 80ms;
-  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
-}
-
 TEST_F(ScheduleFrameTest, SendsAFrameThatMayBeInTimeUnlessTheLinkIsCongested) {
   add_frame(kNow - 20ms);
   add_frame(kNow);
