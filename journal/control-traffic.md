@@ -41,6 +41,24 @@ P1 needs a link report every 120 to 180 ms, and a dead relay is found only by it
 
 A port mapping is no longer announced once the servers observe another public address. That ends the violation of P5 in fuzz seed 3060160.
 
+## Results
+
+`peak_tower_failure` at scale 0.0125, on seeds 5301 to 5312, on which nothing was tuned: gap p99 120 ms and maximum 180 (targets 60 and 300), span p99 200 (300), 0.9885 on time (0.988),
+`call_setup_ms` p99 462 (420), `air_byte_ratio` 1.51 (1.6), and a greatest `check_link_share` of 0.16 (0.08). It was not run at full scale.
+
+The other cases, on seeds 5101 to 5103 at scale 0.0125, and 0.005 for `peak_all_talking`. Each cell has the first core and then the second. With 60 to 450 samples, a p99 is one of the five worst.
+
+| Case | Gap p99, ms | On time | `call_setup_ms` p99 |
+|---|---|---|---|
+| `peak_instant` | 140, 100 | 0.9858, 0.9889 | 666, 601 |
+| `peak_small_cells` | 360, 100 | 0.9816, 0.9873 | 720, 644 |
+| `peak_tower_returns` | 220, 80 | 0.9826, 0.9865 | 841, 503 |
+| `peak_wifi_failure` | 160, 120 | 0.9893, 0.9922 | 681, 380 |
+| `peak_two_party`; the second core on six seeds | 400, 240 | 0.9806, 0.9841 | |
+| `peak_all_talking` | 100, **160** | 0.9925, 0.9930 | 979, 392 |
+| `peak_36_pairs` | 80, 60 | 0.9922, 0.9923 | 589, **1,702** |
+| `peak_36_pairs_loaded` | 5,120, 5,080 | 0.868, 0.921 | 5,901, 3,813 |
+
 ## What failed
 
 | Attempt | Result |
@@ -59,5 +77,7 @@ A port mapping is no longer announced once the servers observe another public ad
 
 - **A dead relay decides the p99.** It hits 1.7% of the streams and costs up to 180 ms: the request interval, a round trip, and a proof at the second relay, because the
   handover has used up P1's 300 ms. Only steady copies through a second relay would hide it. They would cover about half of those streams, and need a new argument for P1.
-- `call_setup_ms` has a p99 of about 500 ms, against 420. The two slow calls that were traced had a one-way delay above 80 ms.
+- The two slow call setups that were traced in the reference had a one-way delay above 80 ms. In the slowest of `peak_36_pairs`, the callee's deadline margin stayed near 40 ms for 2 s.
+- `peak_36_pairs_loaded` still builds queues of 150 ms. Bind responses alone take 14% of its Wi-Fi downlink.
+- A file can still build a queue of 20 ms, which stops the standbys' copies for about 2 s.
 - Checks cost about 640 bit/s per connection end, against 200.
