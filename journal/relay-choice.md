@@ -70,6 +70,7 @@ A direct call on two links cost the relays more than a relayed call on one, beca
 direct path that shares neither link with the primary, if one has a lease.
 
 A standby that shares a link with the primary normally takes no copies. After reports of late frames it does, if it is faster.
+Such reports also copy a direct path through a relay on the same link, since half of its RTT can hide a slow direction (seed 4741).
 
 ## Proofs
 

@@ -363,10 +363,12 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
       !needs.has_many_listeners) {
     add_copy(selection.find_direct_standby());
   }
-  // A relay on the primary's own link reaches the listener's standby.
+  // A relay on the primary's own link reaches the listener's standby, which may also be faster.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
-      sends_steady_copy(needs, tuning, primary.has_remote_standby && !primary.is_congested);
+      sends_steady_copy(
+          needs, tuning,
+          (primary.has_remote_standby || needs.has_late_frames) && !primary.is_congested);
   if (covers_listener ||
       (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);

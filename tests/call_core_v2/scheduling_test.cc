@@ -260,6 +260,15 @@ TEST_F(SelectPathsTest, SuspectRelayHasACopyOnALeasedDirectPath) {
   EXPECT_THAT(plan_.copies, testing::Contains(kWifiDirect));
 }
 
+TEST_F(SelectPathsTest, DirectPathWithLateFramesHasACopyThroughARelay) {
+  links_.pop_back();
+  add_direct_path(PathKind::kDirect);
+  ASSERT_EQ(update_plan().primary, kWifiDirect);
+  EXPECT_THAT(plan_.copies, IsEmpty());
+  needs_.has_late_frames = true;
+  EXPECT_THAT(update_plan().copies, ElementsAre(kWifiFirstRelay));
+}
+
 TEST_F(SelectPathsTest, WorkingDirectPathYieldsOnlyToARelayThatHasAnswered) {
   add_direct_path(PathKind::kDirect);
   update_plan();
