@@ -80,8 +80,9 @@ class FrameSender {
   Duration expected_margin_{};
   Duration reported_margin_{};
   std::optional<Duration> reported_slack_;
-  Duration reported_base_delay_{};      ///< The least of the plan when that was reported.
-  TimePoint late_time_ = kDistantPast;  ///< See `StreamNeeds::has_late_frames`.
+  std::optional<Duration> previous_slack_;  ///< Of the report before that.
+  Duration reported_base_delay_{};          ///< The least of the plan when that was reported.
+  TimePoint late_time_ = kDistantPast;      ///< See `StreamNeeds::has_late_frames`.
 };
 
 }  // namespace roamlink::v2
