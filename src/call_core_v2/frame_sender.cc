@@ -134,6 +134,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .min_frame_size = is_elastic ? get_frame_size(options.min_bitrate, interval) : frame_size,
           .max_frame_size = is_elastic ? get_frame_size(options.max_bitrate, interval) : frame_size,
           .reported_slack = reported_slack_,
+          .previous_slack = previous_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .is_in_crew = links_.is_in_crew(),
           .has_met_queue = now - queue_time_ < kQueueMemory,
@@ -161,7 +162,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
       const std::optional<PathSnapshot> primary = find_primary(now);
       if (primary && !primary->is_congested) late_time_ = now;
     }
-    reported_slack_ = feedback.packing_slack;
+    previous_slack_ = std::exchange(reported_slack_, feedback.packing_slack);
     reported_base_delay_ = get_least_base_delay(now);
   }
   if (!feedback.reception) return;

@@ -26,6 +26,7 @@ struct StreamNeeds {
   std::size_t max_frame_size = 0;
   /// The least time that recent frames had left at the listener, apart from their wait for packing.
   std::optional<Duration> reported_slack;
+  std::optional<Duration> previous_slack{};  ///< Of the report before that.
   bool is_emergency = false;
   bool is_in_crew = false;       ///< See `LinkTable::is_in_crew`.
   bool has_failed_over = false;  ///< The frames have just left a link that has failed.

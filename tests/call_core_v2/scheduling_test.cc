@@ -339,6 +339,17 @@ TEST(SelectEncodingTest, SmallGroupTakesPairsOnlyOnABusyLink) {
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
+TEST(SelectEncodingTest, GroupSpendsOnlyTheSlackOfTwoReports) {
+  const PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
+  StreamNeeds needs = kElasticNeeds;
+  needs.prefers_fan_out = needs.has_many_listeners = true;
+  needs.reported_slack = 50ms;
+  needs.previous_slack = 10ms;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  needs.previous_slack = 50ms;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
+}
+
 TEST(SelectEncodingTest, SpendsOnlyTheReportedSlack) {
   StreamNeeds needs = kElasticNeeds;
   needs.reported_slack = 15ms;
