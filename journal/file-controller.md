@@ -83,3 +83,5 @@ against 56.0, and a file utilization of 0.16 against 0.26.
 - sim-4 remains: the file is at its floor, and voice and checks alone offer more than the link's rate. Late frames that measure the queue every 100 ms were most of
   that. Spacing them by their lateness took seven thin scenarios, 40 seeds each, from 76 stuck transfers to 61, and from 28 stuck calls to 15.
   With 1.5 times that, an emergency call on a thin link delivered too few frames.
+- Of 127 failing field seeds of the gate, 37 pass without their transfers; I did not count the reverse. In several, the receiver's acknowledgements take 3 to 6 kB/s of
+  its thin uplink, because each small packet gets its own. Spacing them on a congested link was not tried.
