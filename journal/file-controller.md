@@ -59,8 +59,9 @@ Each row is one change on the design of that moment.
 | The allowance grows multiplicatively after 6 s without a delayed packet; a gateway's clients have none | 1 MB through a gateway had taken over 60 s; the test now takes 14 s. |
 | One packet before the first flight, a window of one packet at low rates, a median of packet pairs, a call's room behind a policer | Ten thin scenarios, 12 seeds each: 96 violations to 62, against 34 without files. It costs a round trip: 0.65 to 0.61 at 100 ms, 0.33 to 0.23 at 600 ms. |
 | Halve the rate for two minutes after an outage that followed a fast start, beside voice or for the second time | Behind a UDP flood protection: one gap in 60 s instead of five. Without the last condition, an ordinary link failure halved a file. |
+| Beside a call: a noise tolerance of at least 7 ms, no headroom below 60 kB/s outside a crew, and at most 1.4 times the delivery rate while queued | Restores 0.8 of a link that pauses, and two lab tests at a load of 60. `peak_elastic`, seeds 5001 to 5005: 0.9876 on time, but 17 `slow_resume` and 32 `unexplained_loss`, mostly at fast senders with fewer than three peers. Three seeds had had about two of each. |
 
-`peak_elastic` at scale 0.0125, seeds 5001 to 5003, before the last three rows: 0.9884 on time against 0.9879, a frame size of 60.5 bytes after the fault
+`peak_elastic` at scale 0.0125, seeds 5001 to 5003, before the last four rows: 0.9884 on time against 0.9879, a frame size of 60.5 bytes after the fault
 against 56.0, and a file utilization of 0.16 against 0.26.
 
 ## What failed

@@ -66,6 +66,7 @@ constexpr double kEarlyQueueDecrease = 0.75;
 /// few, and with stalls, because a radio's capacity changes quickly.
 constexpr double kMinGrowthDelay = 0.00015;
 constexpr double kMaxGrowthDelay = 0.010;
+constexpr double kMaxCallGrowthDelay = 0.005;
 constexpr double kQuietRoundCount = 3;
 constexpr double kGrowthDelayStep = 0.00025;
 constexpr double kMinStallGrowthRatio = 0.025;
@@ -79,6 +80,10 @@ constexpr double kMaxRoundCount = 3;
 constexpr double kMaxGrowth = 1.5;
 /// The rate grows up to this multiple of the delivery rate, and twice that in the startup.
 constexpr double kMaxDeliveryGain = 2;
+/// While packets meet a queue, it is at most this multiple.
+constexpr double kMaxQueuedGain = 1.4;
+/// A pause of the acknowledgements counts as at most this many half-lives of the delivery rate.
+constexpr double kMaxPauseDecay = 0.1;
 
 // Stalls.
 
@@ -94,6 +99,8 @@ constexpr double kTypicalStallDelay = 0.020;
 /// A slower sender tolerates a queue as long as the path's noise. It adds little to that, and would
 /// otherwise starve wherever a radio or a busy processor delays most packets.
 constexpr double kMaxTolerantRate = 150'000;
+/// Beside calls at least this much, since each false queue would also cost headroom.
+constexpr double kMinCallNoiseDelay = 0.007;
 /// For this long after a stall, a queue is more likely the radio's than other traffic's.
 constexpr Duration kStallMemory = 10s;
 
@@ -135,6 +142,8 @@ constexpr double kStartupOvershoot = 1.5;
 /// The part of the rate that a sender gives up, and the most.
 constexpr double kHeadroomRatio = 0.6;
 constexpr double kMaxHeadroom = 175'000;
+/// Outside a crew, a slower sender would starve for the gain of a few calls.
+constexpr double kMinHeadroomRate = 60'000;
 /// Voice needs this long to return to its full bitrate and its copies after a queue.
 constexpr double kHeadroomDuration = 20;
 /// Meanwhile the rate grows by this part per second, plus this slope from `kCallRate` on.
@@ -223,7 +232,8 @@ void FileCongestionController::handle_sample(const Sample& sample, TimePoint now
   const double interval = to_seconds(now - std::exchange(sample_time_, now));
   const double half_life = 1 + 10 * get_round_time();
   max_delivery_rate_ =
-      std::max(max_delivery_rate_ * std::exp2(-interval / half_life), sample.delivery_rate);
+      std::max(max_delivery_rate_ * std::exp2(-std::min(interval / half_life, kMaxPauseDecay)),
+               sample.delivery_rate);
   // A pause of the acknowledgements proves nothing.
   const double elapsed_time = std::min(interval, std::max(get_round_time() / 2, packet_interval));
   if (update_competition(sample, elapsed_time, now)) return;
@@ -235,6 +245,9 @@ void FileCongestionController::handle_sample(const Sample& sample, TimePoint now
   if (queue_ && is_false_queue(sample, *queue_)) setting_ = queue_->previous_setting;
   queue_.reset();
   if (!needs_headroom(now)) setting_.headroom_end_time = kDistantPast;
+  if (!setting_.is_starting && meter_.get_latest_delay() > get_threshold())
+    setting_.rate =
+        std::min(setting_.rate, std::max(kMaxQueuedGain * max_delivery_rate_, kMinRate));
   // The rate grows only while it is used.
   const double max_rate = max_delivery_rate_ * kMaxDeliveryGain * (setting_.is_starting ? 2 : 1);
   if (meter_.get_latest_delay() <= get_threshold() && setting_.rate < max_rate &&
@@ -283,8 +296,9 @@ void FileCongestionController::start_queue_period(const Sample& sample, TimePoin
   setting_.is_rate_stable =
       is_known && std::abs(rate - setting_.queue_rate) < kMaxRateChange * setting_.queue_rate;
   if (!setting_.is_rate_stable) setting_.queue_rate = rate;
-  if (conditions_.is_link_shared || (is_known && !setting_.is_rate_stable))
-    leave_headroom(kHeadroomDuration, now);
+  const bool shows_traffic =
+      is_known && !setting_.is_rate_stable && (setting_.rate > kMinHeadroomRate || is_link_slow());
+  if (conditions_.is_link_shared || shows_traffic) leave_headroom(kHeadroomDuration, now);
   setting_.is_starting = false;
   setting_.quiet_round_count = std::min(setting_.quiet_round_count, 0.0);
 }
@@ -294,6 +308,11 @@ void FileCongestionController::continue_queue_period(const Sample& sample, Queue
   const double delay = meter_.get_standing_delay();
   queue.max_delay = std::max(queue.max_delay, delay);
   if (delay > kLongQueueDelay) loss_time_ = now;
+  // Only the startup overshoots its own link by that much.
+  if (delay > get_threshold() + kMaxGrowthDelay && !queue.previous_setting.is_starting &&
+      std::exchange(setting_.is_rate_stable, false)) {
+    leave_headroom(kHeadroomDuration, now);
+  }
   if (detect_longer_route(sample, queue.level)) {
     meter_.adopt_longer_route();
     setting_.rate = std::max(setting_.rate, queue.level.rate);
@@ -462,12 +481,13 @@ double FileCongestionController::get_startup_growth_delay(TimePoint now) const {
 double FileCongestionController::get_probing_growth_delay() const {
   // The spare delay counts like a stall, but may all be used.
   const double stall_delay = get_tolerated_stall_delay();
+  const double max_delay = conditions_.serves_calls ? kMaxCallGrowthDelay : kMaxGrowthDelay;
   const double free_delay = stall_delay + 2 * get_spare_delay();
   const double round_count = std::max(
       setting_.quiet_round_count - kQuietRoundCount / (1 + stall_delay / kTypicalStallDelay), 0.0);
   return std::min(kMinGrowthDelay + kMinStallGrowthRatio * (stall_delay + get_spare_delay()) +
                       round_count * (kGrowthDelayStep + kStallGrowthStepRatio * free_delay),
-                  kMaxGrowthDelay + kMaxStallGrowthRatio * stall_delay + get_spare_delay());
+                  max_delay + kMaxStallGrowthRatio * stall_delay + get_spare_delay());
 }
 
 double FileCongestionController::get_startup_ramp() const {
@@ -500,9 +520,11 @@ double FileCongestionController::get_stall_count() const {
 }
 
 bool FileCongestionController::needs_headroom(TimePoint now) const {
-  return conditions_.is_link_shared ||
-         (conditions_.serves_calls && now - meter_.get_stall_time() > kStallMemory &&
-          meter_.get_noise_delay() < meter_.get_threshold() / 2);
+  if (conditions_.is_link_shared) return true;
+  // A full link is noisy too, and a fast sender may be what fills it.
+  const bool is_noisy =
+      setting_.rate < kMaxTolerantRate && meter_.get_noise_delay() > meter_.get_threshold() / 2;
+  return conditions_.serves_calls && !is_noisy && now - meter_.get_stall_time() > kStallMemory;
 }
 
 double FileCongestionController::get_move_headroom_duration() const {
@@ -524,7 +546,9 @@ double FileCongestionController::get_threshold() const {
   if (!conditions_.serves_calls && !conditions_.has_own_queue) noise_ratio *= kSharedStallRatio;
   // On a slow link, the noise is the transmission of other packets.
   if (conditions_.is_link_shared || is_link_slow()) noise_ratio = 0;
-  return meter_.get_threshold() + extra_queue_delay_ + noise_ratio * meter_.get_noise_delay();
+  const double noise_delay =
+      std::max(meter_.get_noise_delay(), conditions_.serves_calls ? kMinCallNoiseDelay : 0);
+  return meter_.get_threshold() + extra_queue_delay_ + noise_ratio * noise_delay;
 }
 
 double FileCongestionController::get_round_time() const {

@@ -21,6 +21,8 @@ constexpr std::uint64_t kMaxInitialSampleCount = 32;
 constexpr std::uint64_t kMinSampleCount = 3;
 /// A smaller rise of the delay between two samples is jitter or a queue.
 constexpr double kMinStallDelay = 0.005;
+/// The bursts of a full link cause shorter ones.
+constexpr double kMinCertainStallDelay = 0.016;
 /// A longer pause is an outage, which no queue could bridge.
 constexpr double kMaxStallDelay = 0.200;
 constexpr double kStallHalfLife = 3;
@@ -100,7 +102,7 @@ void FileQueueMeter::update_stall(double delay, TimePoint send_time, TimePoint n
   // A queue needs twice the link's capacity to grow faster than time passes.
   if (step > std::max(kMinStallDelay, spacing)) {
     stall_delay_ = std::max(stall_delay_, std::min(step, kMaxStallDelay));
-    is_stalled_ |= step > kMinRadioStallDelay;
+    is_stalled_ |= step > kMinCertainStallDelay;
   }
   is_stalled_ &= get_standing_delay() <= get_threshold();
   if (delay - route_delay_ > get_threshold() || !std::exchange(is_stalled_, false)) return;

@@ -60,7 +60,7 @@ class FileQueueMeter {
   /// Returns the delay beyond the threshold that packets meet although every sender yields: that of
   /// stalls, of single packets, or of all packets for seconds.
   [[nodiscard]] double get_noise_delay() const;
-  /// Returns when a stall of `kMinRadioStallDelay` or more last ended without leaving a queue.
+  /// Returns when a stall that no full link explains last ended without leaving a queue.
   [[nodiscard]] TimePoint get_stall_time() const { return stall_time_; }
   /// Returns how long a packet of `kSmallPacketSize` occupies the slowest link, or 0 if unknown.
   [[nodiscard]] double get_transmission_delay() const { return transmission_delay_ * size_ratio_; }
