@@ -68,3 +68,16 @@ handover in every packet of both flows.
 
 A direct call on two links cost the relays more than a relayed call on one, because its copies took a relay. They now take a
 direct path that shares neither link with the primary, if one has a lease.
+
+A standby that shares a link with the primary normally takes no copies. After reports of late frames it does, if it is faster.
+
+## Proofs
+
+- A proof after a detected new mapping bypasses the budget (`ProofNeed::kNewMapping`), because the bindings are stale until it arrives.
+- A link whose proofs have had a higher RTT for 20 s has a longer route, and not a queue.
+
+## A stalled probe beside a direct path
+
+Stalled probes to a relay showed a queue of 36 ms on the link until the next probe, and the speaker dropped 6 timely frames of a
+direct path (`stalls_after_failover`). Dropping frames only for the queue that the path itself has measured repaired that run,
+but lowered an emergency call on a link of 52 kbit/s to 0.21 on time (limit 0.25), so it was not kept.

@@ -150,6 +150,18 @@ TEST_F(SelectPathsTest, KeepsThePrimaryUnlessAnotherIsClearlyCheaper) {
   EXPECT_FALSE(plan_.needs_retransmission);
 }
 
+TEST_F(SelectPathsTest, KeepsARelayWhoseExtraCostIsWithinItsJitter) {
+  record_answer(kWifiFirstRelay, kNow);
+  record_answer(kWifiSecondRelay, kNow);
+  ASSERT_EQ(update_plan().primary, kWifiFirstRelay);
+  get_path(kWifiFirstRelay).cost += 25ms;
+  get_path(kWifiFirstRelay).jitter = 30ms;
+  EXPECT_EQ(update_plan().primary, kWifiFirstRelay);
+
+  get_path(kWifiFirstRelay).jitter = 3ms;
+  EXPECT_EQ(update_plan().primary, kWifiSecondRelay);
+}
+
 TEST_F(SelectPathsTest, LeavesThePreferredLinkIfItIsTooSlow) {
   get_path(kWifiFirstRelay).queue_delay = get_path(kWifiSecondRelay).queue_delay = 50ms;
   EXPECT_EQ(update_plan().primary, kLteSecondRelay);
@@ -317,6 +329,16 @@ TEST(SelectEncodingTest, KeepsALargerReserveUntilTheListenerReports) {
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
+TEST(SelectEncodingTest, SmallGroupTakesPairsOnlyOnABusyLink) {
+  PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
+  path.level = 0.5F;
+  StreamNeeds needs = kElasticNeeds;
+  needs.prefers_fan_out = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
+  path.is_contended = true;
+  EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
+}
+
 TEST(SelectEncodingTest, SpendsOnlyTheReportedSlack) {
   StreamNeeds needs = kElasticNeeds;
   needs.reported_slack = 15ms;
@@ -386,6 +408,15 @@ TEST_F(ScheduleFrameTest, DropsLateFramesButMeasuresTheQueue) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
   history_.send_time = kNow - 100ms;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
+}
+
+TEST_F(ScheduleFrameTest, SendsAFrameThatMayBeInTimeUnlessTheLinkIsCongested) {
+  add_frame(kNow - 20ms);
+  add_frame(kNow);
+  path_.base_delay = 105ms;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
+  path_.is_congested = true;
+  EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
 }
 
 TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
