@@ -58,7 +58,7 @@ The listeners' reports do not feed the link's estimator, because they repeat one
 
 ## Open
 
-About 2% of fresh group seeds fail, against a target of 0.4%. On 800 earlier seeds, more than half as many failed without a fan-out. The kinds, by frequency:
+Of the fresh group seeds 4080001 to 4081200, 32 fail (2.7%), against a target of 0.4%. On 800 earlier seeds, more than half as many failed without a fan-out. The kinds, by frequency:
 
 - Every relay fails soon after a move, and no direct path is open yet. Opening them sooner costs the peak; see above.
 - On asymmetric links, the listener's clock margin rejects frames of 65 to 85 ms.
