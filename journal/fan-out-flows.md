@@ -36,7 +36,7 @@ The listeners' reports do not feed the link's estimator, because they repeat one
 | A call list that still waits for the link's budget goes ahead of a talkspurt. A new key had waited for 1 s behind handshakes, and the listener could open no packet. | 12 frames lost in seed 4000051 | None |
 | A frame that is late by less than the estimate's uncertainty is sent, unless the link is congested | A stuck call in seed 4000089 | None; the count of 1,200 did not move |
 | A small group takes no pairs on a link that has met no queue | 32 of 1,200 seeds; `peak_crew_channel`, seeds 5031 to 5033: 0.9836 on time | 29; 0.9865 |
-| A group packs by the smaller of the last two reports of the slack | 29 of 1,200 seeds | 24 |
+| A small group packs by the smaller of the last two reports of the slack | 29 of 1,200 seeds | 24 |
 
 ## Gateways
 

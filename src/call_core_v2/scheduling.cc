@@ -438,7 +438,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
     // A report may be of a faster link of the listener, which its relay serves only at times.
-    if (needs.prefers_fan_out && needs.previous_slack)
+    if (needs.prefers_fan_out && !needs.has_many_listeners && needs.previous_slack)
       slack = std::min(slack, *needs.previous_slack - kReportedSlackReserve);
   }
   const std::uint8_t max_count = primary.kind == PathKind::kLocal ? 2 : kMaxFramesPerPacket;

@@ -348,10 +348,11 @@ TEST(SelectEncodingTest, SmallGroupTakesPairsOnlyOnABusyLink) {
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
-TEST(SelectEncodingTest, GroupSpendsOnlyTheSlackOfTwoReports) {
-  const PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
+TEST(SelectEncodingTest, SmallGroupSpendsOnlyTheSlackOfTwoReports) {
+  PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
+  path.is_contended = true;
   StreamNeeds needs = kElasticNeeds;
-  needs.prefers_fan_out = needs.has_many_listeners = true;
+  needs.prefers_fan_out = true;
   needs.reported_slack = 50ms;
   needs.previous_slack = 10ms;
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 1);
