@@ -89,7 +89,11 @@ void MediaLedger::record_report(ServerId relay, const FlowReport& report, TimePo
     // The echoed packet itself may be the oldest unanswered one, with an age of 0.
     const TimePoint answer_time = send_time - record.compare_transit(send_time, report.arrival) -
                                   unanswered.unanswered_age - Duration{1};
-    if (record.is_suspended) continue;
+    // A relay that has restarted names no suspended link, although none has answered.
+    const bool may_be_forgotten =
+        report.is_undeliverable &&
+        send_time - record.media.get_first_time() >= kUnansweredMediaLimit;
+    if (record.is_suspended || may_be_forgotten) continue;
     // The relay may have sent the last media later than it arrived, after waiting for a proof.
     const TimePoint last_time = record.media.get_last_time();
     record.media.record_answer(answer_time >= last_time + kMaxHoldDuration

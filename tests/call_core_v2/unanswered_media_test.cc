@@ -148,6 +148,14 @@ TEST(MediaLedgerTest, ReportOverAFasterUplinkDoesNotShortenTheAge) {
             100ms + 1ns);
 }
 
+TEST(MediaLedgerTest, RelayWithoutADeliverableLinkEndsNoSuspension) {
+  MediaLedger ledger;
+  ledger.record_media(kLink, kRelay, kStart);
+  record_report(ledger, kRelay, {.suspended_links = 0b10}, kStart + 400ms);
+  ledger.record_report(kRelay, {.is_undeliverable = true}, kStart + 2s);
+  EXPECT_EQ(find_age(ledger), 100ms);
+}
+
 TEST(MediaLedgerTest, MediaExpiresWithTheProofsOfRelays) {
   MediaLedger ledger;
   ledger.record_media(kLink, kPublic, kStart);
