@@ -1,0 +1,85 @@
+# The switch to the second call core
+
+## Problem
+
+Two cores build side by side behind one interface ([call-core-seam.md](call-core-seam.md)), and the first is the default. That costs 8,000 lines,
+a second copy of three programs, and a second check of P1 in the relay. The relay's oldest unit tests, among them the exhaustive `RouteModelTest`,
+run only against that second check, which the new core never uses.
+
+**The switch is prepared, and not made.** The sections from "Decisions" on describe the prepared change.
+
+## What blocks it
+
+Measured with the switch applied to commit 20d11685. The seed gate has 10 rows above their ceiling, and two seeds with a safety violation:
+
+| Range | Rows, with the count and its ceiling |
+|---|---|
+| Basic | `unexplained_loss` 1 / 0 on the original seeds (381), and 24 / 22 on all |
+| Guests | `unexplained_loss` 2 / 0 on the original seeds; `call_stuck` 2 / 0 (1000271, 1000850) |
+| Field | **`late_frame`** (3100763); `impaired_audio` 6 / 4 and 71 / 70; `call_stuck` 21 / 20; `transfer_stuck` 3 / 1 |
+| Groups | `unexplained_loss` 4 / 3 |
+| Hidden clock steps | **`late_frame`** (3000049); `unexplained_loss` 36 / 25 |
+
+Two earlier runs had 17 and 9 such rows, and other seeds with a safety violation, among them `stray_media` in basic seed 2909. Most rows are within the noise of a change of timing.
+
+- `ThinLinkTest.EmergencyCallDrainsItsOwnQueue` has 0.239 of its frames on time, against a limit of 0.25.
+- In the lab, `test_emergency_call_survives_on_a_full_link` and the file of `test_member_of_a_crew_of_seven_keeps_its_call_when_its_tower_fails` failed early on, and were not repeated after
+  the new admission and file controller. The whole pytest suite has not run since those either. `test_call_and_file_bypass_the_udp_sockets` failed once afterwards under load, with a file at 1.3 kB/s.
+- Known issue known-6 is worse than with the first core: 0.49 to 0.74 of the frames are on time at link delays of 25 and 20 ms, against 1.0.
+- With files over a satellite link and an address takeover, the simulator's check over all paths reports `stray_media`. It seems to time from a packet that left before the takeover; that is not confirmed.
+- `.ci/run` has not run on the switch.
+
+## Steps
+
+1. Reapply the commit "Make the second call core the only one", if history has it with its revert. It has the deletions and tests below, the rewritten documents,
+   and three fixes of late frames in `src/clock/peer_clock.cc` and `clock_exchange.cc` that the figures above include.
+2. Remove what has distinguished the cores since: `git grep -nE 'get_features|is_strict|legacy_controller_|CALL_CORE|SecondCore'`.
+3. Rename the core, unless that commit has done so:
+
+```sh
+git rm src/call_core_v2/CMakeLists.txt tests/call_core_v2/CMakeLists.txt
+git mv src/call_core_v2/{channel,local_links}.cc src/call_core/
+git mv src/call_core_v2 src/call_core/internal
+git mv tests/call_core_v2/* tests/call_core/
+printf '%s\n' 'file(GLOB sources CONFIGURE_DEPENDS internal/*.cc)' \
+  'target_sources(roamlink_call_core PRIVATE ${sources})' >> src/call_core/CMakeLists.txt
+sed -i 's/ "call_core_v2_test",//' CMakePresets.json
+sed -i 's,call_core_v2/path_set_device,call_core/path_set_device,' tests/call_core/*.cc
+git grep -lIE 'call_core_v2|\bv2::|roamlink::v2' -- . ':!journal' | xargs sed -i -E \
+  's,call_core_v2/,call_core/internal/,g; s/call_core_v2/call_core/g; s/\bv2::/call_core::/g; s/roamlink::v2\b/roamlink::call_core/g'
+make format
+```
+
+4. Make `tests/definitions/test_call_core_boundary.py` reject includes of `call_core/internal/`, and name the last commit with the first core here.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| A bind request without feature bit 0 | The relay drops it. No release has sent one in wire version 4. | Forwarding without trailers keeps two checks of P1. Trailers regardless of the bit would use a feature that one end has not listed. |
+| Classes 6 and 7 of forward requests, which the design removes | Kept: a relay sends them to another for a fan-out. | |
+| Payload flags of the first core | Unused bits, sent as 0. | Renumbering changes packet sizes, and with them every seeded result. |
+| `DelayEstimator` | Kept for the timeouts of file paths, without its other estimates. | |
+| `FileRateController`, and the clock without its stricter rules | Deleted; only the first core used them. | |
+| Shares (`link/link_allocator.h`) | Kept as the unit between the core and the bitrate. | A scale from 0 to 1 rounds frame sizes differently. |
+| `Tuning::starts_low`, `kSparseCopies` | Removed, because they had no effect any more. | |
+
+The aim of the third and fifth rows was that a simulation gives the same result before and after the deletion, so that measurements of the second core carry over.
+It did for 334 fuzz seeds of four ranges and a small `peak_elastic`, compared before the file controller and the clock rules were deleted.
+
+## Tests
+
+| Test | Change |
+|---|---|
+| The first core's unit tests | Deleted. Leases are covered by `UnansweredMediaTest`, `ConnectionLeaseTest` and `PathSetTest`, budgets by `LinkEstimatorTest` and `ElasticCallTest`, copies by `SelectPathsTest`. One slow peer among several had no other test, and is now `QueueToOnePeerSparesTheOtherPeers`. |
+| `RelayServerTest`, `RelayClientTest`, `RouteModelTest` | Their bindings list bit 0, their packets differ, and the client answers trailers. A proof has one byte more. |
+| Five tests of a recent proof | It was recent for 150 ms from its arrival, or 300 ms from its cookie. Now only the cookie counts, so a requested proof on a link with an RTT of 600 ms is no longer recent. |
+| `P1FiresIfARelayForwardsForTheOneRoundTripBeforeAProof` | Uses a move instead of a NAT rebind, after which there is no unproven bind request any more. |
+| `test_dissector_names_every_datagram` | Expects flow packets and reports. |
+
+## Findings
+
+- **`doctor` missed loss at the peer.** A relayed path counted its packets from flow reports, which cover only the speaker's uplink. It now counts them from the peer's feedback.
+- **The second core is more sensitive to a starved CPU.** With the pytest suite in the idle scheduling class at a load average of 70 on 32 cores, 76 of 1,182 tests failed.
+  On cores of their own, and a few commits later, 3 of those 76 did. In 41, a file beside a call took over 60 s, and in 19 a call did not become direct within 20 s. The probable cause is that
+  the lab's emulator then delays packets, which counts as contention for 60 s. The first core was not run under the same conditions.
