@@ -2,12 +2,55 @@
 
 ## Problem
 
-Two cores built side by side behind one interface ([call-core-seam.md](call-core-seam.md)), and the first was the default. That cost 8,000 lines,
+Two cores build side by side behind one interface ([call-core-seam.md](call-core-seam.md)), and the first is the default. That costs 8,000 lines,
 a second copy of three programs, and a second check of P1 in the relay. The relay's oldest unit tests, among them the exhaustive `RouteModelTest`,
-ran only against that second check, which the new core never uses.
+run only against that second check, which the new core never uses.
 
-**The last commit with the first core is LAST_V1_COMMIT.** It builds either core with `-DROAMLINK_CALL_CORE=v1` or `v2`.
-The second core's directory `src/call_core_v2/`, which earlier entries name, is now `src/call_core/internal/`.
+**The switch is prepared, and not made.** The sections from "Decisions" on describe the prepared change.
+
+## What blocks it
+
+Measured with the switch applied to commit 20d11685. The seed gate has 10 rows above their ceiling, and two seeds with a safety violation:
+
+| Range | Rows, with the count and its ceiling |
+|---|---|
+| Basic | `unexplained_loss` 1 / 0 on the original seeds (381), and 24 / 22 on all |
+| Guests | `unexplained_loss` 2 / 0 on the original seeds; `call_stuck` 2 / 0 (1000271, 1000850) |
+| Field | **`late_frame`** (3100763); `impaired_audio` 6 / 4 and 71 / 70; `call_stuck` 21 / 20; `transfer_stuck` 3 / 1 |
+| Groups | `unexplained_loss` 4 / 3 |
+| Hidden clock steps | **`late_frame`** (3000049); `unexplained_loss` 36 / 25 |
+
+Two earlier runs had 17 and 9 such rows, and other seeds with a safety violation, among them `stray_media` in basic seed 2909. Most rows are within the noise of a change of timing.
+
+- `ThinLinkTest.EmergencyCallDrainsItsOwnQueue` has 0.239 of its frames on time, against a limit of 0.25.
+- In the lab, `test_emergency_call_survives_on_a_full_link` and the file of `test_member_of_a_crew_of_seven_keeps_its_call_when_its_tower_fails` failed early on, and were not repeated after
+  the new admission and file controller. The whole pytest suite has not run since those either. `test_call_and_file_bypass_the_udp_sockets` failed once afterwards under load, with a file at 1.3 kB/s.
+- Known issue known-6 is worse than with the first core: 0.49 to 0.74 of the frames are on time at link delays of 25 and 20 ms, against 1.0.
+- With files over a satellite link and an address takeover, the simulator's check over all paths reports `stray_media`. It seems to time from a packet that left before the takeover; that is not confirmed.
+- `.ci/run` has not run on the switch.
+
+## Steps
+
+1. Reapply the commit "Make the second call core the only one", if history has it with its revert. It has the deletions and tests below, the rewritten documents,
+   and three fixes of late frames in `src/clock/peer_clock.cc` and `clock_exchange.cc` that the figures above include.
+2. Remove what has distinguished the cores since: `git grep -nE 'get_features|is_strict|legacy_controller_|CALL_CORE|SecondCore'`.
+3. Rename the core, unless that commit has done so:
+
+```sh
+git rm src/call_core_v2/CMakeLists.txt tests/call_core_v2/CMakeLists.txt
+git mv src/call_core_v2/{channel,local_links}.cc src/call_core/
+git mv src/call_core_v2 src/call_core/internal
+git mv tests/call_core_v2/* tests/call_core/
+printf '%s\n' 'file(GLOB sources CONFIGURE_DEPENDS internal/*.cc)' \
+  'target_sources(roamlink_call_core PRIVATE ${sources})' >> src/call_core/CMakeLists.txt
+sed -i 's/ "call_core_v2_test",//' CMakePresets.json
+sed -i 's,call_core_v2/path_set_device,call_core/path_set_device,' tests/call_core/*.cc
+git grep -lIE 'call_core_v2|\bv2::|roamlink::v2' -- . ':!journal' | xargs sed -i -E \
+  's,call_core_v2/,call_core/internal/,g; s/call_core_v2/call_core/g; s/\bv2::/call_core::/g; s/roamlink::v2\b/roamlink::call_core/g'
+make format
+```
+
+4. Make `tests/definitions/test_call_core_boundary.py` reject includes of `call_core/internal/`, and name the last commit with the first core here.
 
 ## Decisions
 

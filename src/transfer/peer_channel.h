@@ -40,7 +40,9 @@ struct FilePath {
   std::optional<double> max_bytes_per_s;
   /// Other phones' calls are assumed on the link, so `max_bytes_per_s` needs no sign of them.
   bool is_link_shared = false;
-  Duration idle_rtt{};  ///< An estimate of the RTT from before any queue.
+  /// An estimate of the RTT from before any queue. The first call core has none, and its paths use
+  /// FileRateController instead of FileCongestionController.
+  std::optional<Duration> idle_rtt;
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.
