@@ -31,10 +31,10 @@ Two earlier runs had 17 and 9 such rows, and other seeds with a safety violation
 
 ## Steps
 
-1. Reapply the commit "Make the second call core the only one", if history has it with its revert. It has the deletions and tests below, the rewritten documents,
+1. Revert f8306275, which reapplies f7bd1d0f, "Make the second call core the only one". It has the deletions and tests below, the rewritten documents,
    and three fixes of late frames in `src/clock/peer_clock.cc` and `clock_exchange.cc` that the figures above include.
 2. Remove what has distinguished the cores since: `git grep -nE 'get_features|is_strict|legacy_controller_|CALL_CORE|SecondCore'`.
-3. Rename the core, unless that commit has done so:
+3. Rename the core:
 
 ```sh
 git rm src/call_core_v2/CMakeLists.txt tests/call_core_v2/CMakeLists.txt
