@@ -27,7 +27,12 @@ Two earlier runs had 17 and 9 such rows, and other seeds with a safety violation
   the new admission and file controller. The whole pytest suite has not run since those either. `test_call_and_file_bypass_the_udp_sockets` failed once afterwards under load, with a file at 1.3 kB/s.
 - Known issue known-6 is worse than with the first core: 0.49 to 0.74 of the frames are on time at link delays of 25 and 20 ms, against 1.0.
 - With files over a satellite link and an address takeover, the simulator's check over all paths reports `stray_media`. It seems to time from a packet that left before the takeover; that is not confirmed.
-- `.ci/run` has not run on the switch.
+- `.ci/run` has not run on the switch, and nobody but their author has reviewed its changes of tests.
+- At scale 0.0125, on two or three seeds, the gap's p99 is worse than the first core's in `peak_three_sites` (420 against 100 ms), `peak_asymmetric` (500, 300), `peak_zone_pause` (200, 80)
+  and `peak_all_talking` (160, 100), and so is the longest gap of `peak_pool_restart` (5,100, 2,660). `peak_two_party` has 20 `call_stuck` against 0. Known issue sim-4 fails 10 of 50 seeds against 1.
+- A review found three of the second core's unit tests weaker than at 96007972. `LinkEstimatorTest.RisesSlowlyWhileCongested` allows a level of 0.4 instead of 0.3. `admission_test.cc` no longer
+  requires an established talkspurt to survive 900 ms of shortage, because a saturated link now refuses at once. The fan-out's avoidance of a late hop lost its unit tests with `FanOutRoute`.
+- The gate prints `late_frames_beyond_p2`, which release 0.3.0's checker did not exempt, and has no ceiling for it.
 
 ## Steps
 

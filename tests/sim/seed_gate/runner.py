@@ -11,7 +11,7 @@ from pathlib import Path
 from .ranges import GateError, SeedRange
 
 CASE_DIRECTORY = Path(__file__).parents[1] / "cases"
-# The counts of frames that were delivered after their deadline, but within P2's documented bounds.
+# The counts of frames that were delivered after their deadline, but that the checker exempts.
 EXEMPT_FRAME_COUNTS = (
     "late_frames_on_asymmetric_paths",
     "late_frames_after_hidden_clock_steps",
