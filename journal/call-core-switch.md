@@ -2,13 +2,14 @@
 
 ## Problem
 
-Two cores build side by side behind one interface ([call-core-seam.md](call-core-seam.md)), and the first is the default. That costs 8,000 lines,
+Two cores built side by side behind one interface ([call-core-seam.md](call-core-seam.md)), and the first was the default. That cost 8,000 lines,
 a second copy of three programs, and a second check of P1 in the relay. The relay's oldest unit tests, among them the exhaustive `RouteModelTest`,
-run only against that second check, which the new core never uses.
+ran only against that second check, which the new core never uses.
 
-**The switch is prepared, and not made.** The sections from "Decisions" on describe the prepared change.
+**The last commit with the first core is c3104906.** It builds either core with `-DROAMLINK_CALL_CORE=v1` or `v2`.
+The second core's directory `src/call_core_v2/`, which earlier entries name, is now `src/call_core/internal/`.
 
-## What blocks it
+## What blocked it at c3104906
 
 Measured with the switch applied to commit 20d11685. The seed gate has 10 rows above their ceiling, and two seeds with a safety violation:
 
@@ -33,29 +34,6 @@ Two earlier runs had 17 and 9 such rows, and other seeds with a safety violation
 - A review found three of the second core's unit tests weaker than at 96007972. `LinkEstimatorTest.RisesSlowlyWhileCongested` allows a level of 0.4 instead of 0.3. `admission_test.cc` no longer
   requires an established talkspurt to survive 900 ms of shortage, because a saturated link now refuses at once. The fan-out's avoidance of a late hop lost its unit tests with `FanOutRoute`.
 - The gate prints `late_frames_beyond_p2`, which release 0.3.0's checker did not exempt, and has no ceiling for it.
-
-## Steps
-
-1. Revert f8306275, which reapplies f7bd1d0f, "Make the second call core the only one". It has the deletions and tests below, the rewritten documents,
-   and three fixes of late frames in `src/clock/peer_clock.cc` and `clock_exchange.cc` that the figures above include.
-2. Remove what has distinguished the cores since: `git grep -nE 'get_features|is_strict|legacy_controller_|CALL_CORE|SecondCore'`.
-3. Rename the core:
-
-```sh
-git rm src/call_core_v2/CMakeLists.txt tests/call_core_v2/CMakeLists.txt
-git mv src/call_core_v2/{channel,local_links}.cc src/call_core/
-git mv src/call_core_v2 src/call_core/internal
-git mv tests/call_core_v2/* tests/call_core/
-printf '%s\n' 'file(GLOB sources CONFIGURE_DEPENDS internal/*.cc)' \
-  'target_sources(roamlink_call_core PRIVATE ${sources})' >> src/call_core/CMakeLists.txt
-sed -i 's/ "call_core_v2_test",//' CMakePresets.json
-sed -i 's,call_core_v2/path_set_device,call_core/path_set_device,' tests/call_core/*.cc
-git grep -lIE 'call_core_v2|\bv2::|roamlink::v2' -- . ':!journal' | xargs sed -i -E \
-  's,call_core_v2/,call_core/internal/,g; s/call_core_v2/call_core/g; s/\bv2::/call_core::/g; s/roamlink::v2\b/roamlink::call_core/g'
-make format
-```
-
-4. Make `tests/definitions/test_call_core_boundary.py` reject includes of `call_core/internal/`, and name the last commit with the first core here.
 
 ## Decisions
 

@@ -56,8 +56,6 @@ struct CallState {
   std::uint32_t infeasible_frame_count = 0;
   /// Consecutive frames that were sent although the peer's deadline margin makes them late.
   std::uint32_t rejected_frame_count = 0;
-  bool defers_next_frame = false;  ///< The next frame waits for its successor.
-  bool sends_pairs = false;        ///< The last packet announced a pair.
   CallRate rate;
 
   Cadence receive_cadence;

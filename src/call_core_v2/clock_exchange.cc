@@ -63,7 +63,7 @@ ClockExchange::ClockExchange(const CoreContext& context, DeviceId peer, const Pa
     : context_(context),
       paths_(paths),
       peer_(peer),
-      clock_(context.directory.get_clock(), handshake.paths.send_time, /*is_strict=*/true),
+      clock_(context.directory.get_clock(), handshake.paths.send_time),
       is_responder_(handshake.is_responder),
       has_direct_response_(handshake.has_direct_response),
       response_time_(is_responder_ ? handshake.paths.send_time
@@ -130,6 +130,10 @@ void ClockExchange::record_handshake_answer(const IncomingPacket& packet,
             std::min(baseline.max_base_delay, local->candidates.pool_delay + remote.pool_delay);
     }
   }
+  // A retransmitted answer keeps its timestamp, so the RTT alone shows no base delay.
+  const Duration local_delay = context_.links.find_link(path->link)->candidates.pool_delay;
+  if (baseline.max_base_delay == Duration::max() && packet.relay)
+    baseline.max_base_delay = local_delay;
   baseline.route = UINT64_MAX;
   baseline.is_mixed = true;
   baseline.idle_rtt = {};

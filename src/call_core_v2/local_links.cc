@@ -27,8 +27,6 @@ LocalLinks::LocalLinks(const CoreContext& context, const Sinks& sinks)
 
 LocalLinks::~LocalLinks() = default;
 
-std::uint64_t LocalLinks::get_features() { return kHopFeature | kFramePacketFeature; }
-
 void LocalLinks::add_link(LinkId id, const LinkConfig& config, bool has_sessions, TimePoint now) {
   implementation_->add_link(id, config, has_sessions, now);
   implementation_->candidates.mark_stale();

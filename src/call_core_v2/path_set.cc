@@ -11,6 +11,8 @@ namespace {
 // Feedback on a direct path should arrive this long, and a quarter of its RTT, before the limit for
 // unanswered media.
 constexpr Duration kFeedbackLead = 100ms;
+// The first session of an idle connection needs new proofs if its last answer is older.
+constexpr Duration kMaxRecentAnswerAge = 150ms;
 // A relayed path must be validated again after this long without a packet.
 constexpr Duration kValidationLifetime = 400ms;
 // A suspect path fails after this long without an answer.
@@ -101,7 +103,7 @@ void PathSet::set_activity(Activity activity, Duration min_deadline, TimePoint n
   if (demand_.has_media()) demand_.media_time = now;
   // An address may have changed owner while the connection was idle and noticed nothing.
   if (demand_.activity == Activity::kIdle && activity != Activity::kIdle &&
-      answer_time_ != kDistantPast && now - answer_time_ > kRecentProofAge) {
+      answer_time_ != kDistantPast && now - answer_time_ > kMaxRecentAnswerAge) {
     for (Path& path : table_.get_paths()) path.lease_time = kDistantPast;
     for (const LinkCandidates& link : get_peer_candidates().links)
       ledger_.suspend_link(link.id, now);

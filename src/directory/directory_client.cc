@@ -16,11 +16,11 @@ class DirectoryClient::Implementation {
  public:
   Implementation(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                  RandomSource& random, StateCache& cache, const InjectedDefects& defects,
-                 DropCounters& drop_counters, TimePoint now, std::uint64_t features)
+                 DropCounters& drop_counters, TimePoint now)
       : registry_(identity, sink, random, cache, defects, drop_counters, now),
         context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
-        relays_(context_, features),
+        relays_(context_),
         beacons_(context_),
         map_exchange_(context_),
         burst_timer_(random, now) {
@@ -162,9 +162,9 @@ class DirectoryClient::Implementation {
 DirectoryClient::DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity,
                                  DatagramSink& sink, RandomSource& random, StateCache& cache,
                                  const InjectedDefects& defects, DropCounters& drop_counters,
-                                 TimePoint now, std::uint64_t features)
+                                 TimePoint now)
     : implementation_(std::make_unique<Implementation>(identity, sink, random, cache, defects,
-                                                       drop_counters, now, features)) {}
+                                                       drop_counters, now)) {}
 
 DirectoryClient::~DirectoryClient() = default;
 

@@ -107,10 +107,9 @@ using DirectoryEvent =
 /// bindings and the beacons. Performs no I/O and reads no clock.
 class DirectoryClient {
  public:
-  /// Bind requests list `features`; see wire/features.h.
   DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                   RandomSource& random, StateCache& cache, const InjectedDefects& defects,
-                  DropCounters& drop_counters, TimePoint now, std::uint64_t features = 0);
+                  DropCounters& drop_counters, TimePoint now);
   ~DirectoryClient();
 
   /// Adds the link or replaces its configuration. Changed addresses are proven at once.

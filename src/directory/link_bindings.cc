@@ -249,7 +249,7 @@ BindRequest LinkBindings::create_request(const SocketAddress& relay) {
           .serial = context_.get_identity().certificate.serial,
           .sequence = pool_.next_sequence++,
           .padding_size = may_use_ipv6 ? kIpv6PaddingSize : 0,
-          .features = pool_.features,
+          .features = kSupportedFeatures,
           .link_rank = pool_.link_ranks.at(to_underlying(link_))};
 }
 
@@ -373,9 +373,8 @@ void LinkBindings::handle_proof_request(ServerId server, const ProofRequest& req
   const bool is_proof_in_flight = slot->state.get_unanswered_count() > 0 &&
                                   now - slot->state.get_last_request().send_time <= kMinTimeout;
   if (request.requires_cookie) slot->state.set_cookie(request.cookie);
-  // With flows, only a proof of the new cookie answers the media that waits.
-  const bool needs_new_proof = request.requires_cookie && pool_.features != 0;
-  if (!is_proof_in_flight || needs_new_proof) start_request(*slot, now);
+  // Only a proof of the new cookie answers the media that waits.
+  if (!is_proof_in_flight || request.requires_cookie) start_request(*slot, now);
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {
@@ -419,8 +418,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   if (state.is_proven())
     relay.routes.handle_answer(request->route_revision, response.covers_routes);
   // A relay that has lost its table gets the new one next, together with the certificate.
-  const bool starts_table =
-      pool_.features != 0 && state.is_proven() && relay.routes.awaits_new_table();
+  const bool starts_table = state.is_proven() && relay.routes.awaits_new_table();
   if ((needs_next_request(state) || has_old_routes) && !starts_table) start_request(slot, now);
 
   const bool has_new_mapping =

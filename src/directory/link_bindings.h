@@ -39,7 +39,6 @@ struct PoolAccess {
   /// Shared, so that a relay can order the requests of a link across a change of network.
   std::uint32_t next_sequence = 0;
   std::uint64_t next_clock_route = 0;
-  std::uint64_t features = 0;
   std::array<std::uint8_t, kMaxLinkCount> link_ranks{};
   std::array<Duration, kMaxLinkCount> link_queue_delays{};
   bool keeps_existing_certificate = false;  ///< See `DirectoryClient::keep_existing_record`.

@@ -22,11 +22,10 @@ constexpr std::size_t kMaxProofRequestCookieCount = 1024;
 
 }  // namespace
 
-RelayClient::RelayClient(DirectoryContext& context, std::uint64_t features)
+RelayClient::RelayClient(DirectoryContext& context)
     : context_(context),
       proof_request_cookies_(context.get_cache(), "proof-request-cookies",
                              kMaxProofRequestCookieCount) {
-  pool_.features = features;
   pool_.next_sequence = generate_random<std::uint16_t>(context.get_random());
   handle_pool_map_change(kDistantPast);
 }
@@ -181,8 +180,7 @@ void RelayClient::request_certificate(DeviceId peer, bool uses_gateways) {
     if (!is_gateway_link(link) || uses_gateways) links.push_back(link);
   }
   // Each link starts at another server, so two links reach two with one request each.
-  const std::size_t server_count =
-      (pool_.features & kHopFeature) != 0 && links.size() > 1 ? 1 : kCertificateServerCount;
+  const std::size_t server_count = links.size() > 1 ? 1 : kCertificateServerCount;
   std::size_t first_index = certificate_request_count_++;
   for (const LinkId link : links) {
     for (std::size_t count = 0; count < std::min(server_count, servers.size()); ++count) {

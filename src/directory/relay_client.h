@@ -13,7 +13,7 @@ namespace roamlink {
 class RelayClient {
  public:
   /// `context` must outlive the client.
-  explicit RelayClient(DirectoryContext& context, std::uint64_t features = 0);
+  explicit RelayClient(DirectoryContext& context);
 
   /// Nothing is sent before this call.
   void set_pool_keys(const PoolKeys& keys, TimePoint now);

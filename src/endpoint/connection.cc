@@ -83,11 +83,9 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
   return frames_.validate_frame(payload, options).map([&] {
     CallRate::Context context{call.id, call.entry.options, context_.events,
                               rank_source != nullptr ? *rank_source : context_.paths.random};
-    const bool has_flows = (LocalLinks::get_features() & kHopFeature) != 0;
-    if (!channel_ && has_flows) call.rate.report_bitrate(context, kMinimumBitrateShare);
-    if (!(channel_ ? channel_->admit_frame(call, context, now)
-                   : has_flows || call.rate.admit_frame(context, kMinimumBitrateShare, now))) {
-      call.rate.refuse_talkspurt(context, now);
+    if (!channel_) call.rate.report_bitrate(context, kMinimumBitrateShare);
+    if (channel_ && !channel_->admit_frame(call, context, now)) {
+      call.rate.report_refusal(context);
       ++call.next_sequence;
       ++call.stats.submitted_frame_count;
       ++call.stats.refused_frame_count;

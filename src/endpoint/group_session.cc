@@ -181,14 +181,9 @@ Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& opti
   }
   if (is_closed_) return make_error(ErrorCode::kClosed, "the call is closed");
   return FrameQueue().validate_frame(payload, options).map([&] {
-    // This only reports the bitrate. Each member's own share decides about a refusal.
-    const CallRate::Context context{definition_.call, definition_.options, context_.events,
-                                    context_.connections.paths.random};
-    if ((LocalLinks::get_features() & kHopFeature) != 0) {
-      rate_.report_bitrate(context, get_share(now));
-    } else {
-      std::ignore = rate_.admit_frame(context, get_share(now), now);
-    }
+    rate_.report_bitrate(
+        {definition_.call, definition_.options, context_.events, context_.connections.paths.random},
+        get_share(now));
     const std::uint64_t rank_seed = mix_bits(rank_seed_ + stats_.submitted_frame_count++);
     bool has_call = false;
     bool is_carried = false;

@@ -37,7 +37,7 @@ void HandshakeInitiator::add_address(const SocketAddress& address, std::optional
 }
 
 void HandshakeInitiator::prefer_relay(ServerId relay) {
-  if (attempt_count_ > 0 || (LocalLinks::get_features() & kHopFeature) == 0) return;
+  if (attempt_count_ > 0) return;
   live_relay_ = relay;
   const HomeServers homes = context_.directory.get_pool_map().get_home_servers(peer_);
   first_home_index_ = static_cast<std::size_t>(std::ranges::find(homes, relay) - homes.begin());
@@ -54,7 +54,7 @@ void HandshakeInitiator::create_initiation(TimePoint now) {
   const Bytes payload = encode_handshake_payload(
       {kSupportedVersions, local_id_, encode_certificate(identity.certificate),
        keys_.compute_reset_token(local_id_), candidates, keys_.get_instance(), keys_.may_be_copy(),
-       LocalLinks::get_features()});
+       kSupportedFeatures});
   noise_ = NoiseInitiator::start_handshake(identity.get_key_pair(), certificate_->public_key,
                                            kPeerPrologue, payload, context_.random);
   if (!noise_) return;
@@ -112,7 +112,7 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
   const auto completion = noise_ ? noise_->read_response(noise_message) : std::nullopt;
   auto payload = completion ? decode_handshake_payload(completion->payload) : std::nullopt;
   if (!payload) return std::nullopt;
-  mismatch_ = describe_handshake_mismatch(certificate_->name, *payload, LocalLinks::get_features());
+  mismatch_ = describe_handshake_mismatch(certificate_->name, *payload);
   if (mismatch_) return std::nullopt;
   return CompletedHandshake{
       .peer_certificate = *certificate_,
@@ -122,7 +122,7 @@ std::optional<CompletedHandshake> HandshakeInitiator::handle_response(ByteView n
       .peer_reset_token = payload->reset_token,
       .peer_instance = payload->instance,
       .paths = {std::move(payload->candidates), announced_version_, first_send_time_},
-      .features = payload->features & LocalLinks::get_features(),
+      .features = payload->features & kSupportedFeatures,
       .live_relay = live_relay_};
 }
 

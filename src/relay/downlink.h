@@ -22,7 +22,7 @@ enum class DownlinkState : std::uint8_t {
 };
 
 /// Selects the links of one listener, removes duplicates, and retransmits voice when a link fails.
-/// It is the relay's only check of P1 for bindings with `kHopFeature`. It has no timer: packets,
+/// It is the relay's only check of P1. It has no timer: packets,
 /// probes and reports drive it.
 class Downlink {
  public:
@@ -62,7 +62,7 @@ class Downlink {
   };
 
   struct Context {
-    /// The listener's bindings with `kHopFeature`, in any order. Methods reorder them.
+    /// The listener's bindings, in any order. Methods reorder them.
     std::span<Binding*> bindings;
     Output& output;
     RelayStats& stats;

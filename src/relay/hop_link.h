@@ -37,7 +37,7 @@ struct Delivery {
 /// Longer than a usual round trip, so that one proof answers a burst of packets.
 inline constexpr Duration kProofRequestInterval = 100ms;
 
-/// What a relay knows of the hop to a binding with `kHopFeature`: which media the device has
+/// What a relay knows of the hop to a binding: which media the device has
 /// answered, and which requests for an answer are outstanding. All times are on the relay's clock.
 class HopLink {
  public:

@@ -115,13 +115,11 @@ void PathGroup::refresh_selection(TimePoint now) {
   for (const FilePath& path : paths) {
     if (find_sender(path.id) == nullptr) selected_.push_back(create_sender(path, now));
   }
-  double connection_rate = 0;
-  for (const PathSender* sender : selected_) connection_rate += sender->get_remote_rate(now);
   for (const FilePath& path : paths) {
     PathSender& sender = *find_sender(path.id);
     const PathSender* predecessor = find_predecessor(path);
     if (predecessor != nullptr && predecessor != &sender) sender.inherit_rate(*predecessor, now);
-    sender.update_path(path, connection_rate, now);
+    sender.update_path(path, now);
     sender.handle_move(move_time_);
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
@@ -137,8 +135,7 @@ void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimeP
   // A path between the links of a silent one is probably silent too.
   const auto replaces_silent_path = [&](const PathSender* sender) {
     const PathSender* predecessor = find_predecessor(sender->get_path());
-    return sender->get_path().idle_rtt && predecessor != nullptr && predecessor != sender &&
-           !predecessor->is_responsive();
+    return predecessor != nullptr && predecessor != sender && !predecessor->is_responsive();
   };
   const bool has_other_path = std::ranges::any_of(selected_, has_answered);
   for (PathSender* sender : selected_) {

@@ -40,9 +40,7 @@ struct FilePath {
   std::optional<double> max_bytes_per_s;
   /// Other phones' calls are assumed on the link, so `max_bytes_per_s` needs no sign of them.
   bool is_link_shared = false;
-  /// An estimate of the RTT from before any queue. The first call core has none, and its paths use
-  /// FileRateController instead of FileCongestionController.
-  std::optional<Duration> idle_rtt;
+  Duration idle_rtt{};  ///< An estimate of the RTT from before any queue.
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.

@@ -58,8 +58,7 @@ void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPack
   if (std::exchange(space.follows_probe, segment.data.empty()) && space.follows_probe &&
       !packet.reverse_path) {
     const FilePath* path = find_answer_path(space.route, now);
-    if (path != nullptr && path->is_relayed && path->idle_rtt)
-      channel_.report_path_timeout(path->id, now);
+    if (path != nullptr && path->is_relayed) channel_.report_path_timeout(path->id, now);
   }
 }
 

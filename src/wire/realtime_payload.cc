@@ -19,12 +19,10 @@ enum Field : unsigned {
   kResponses = 1 << 3,
   kRequestsFeedback = 1 << 4,
   kPrecedesPair = 1 << 5,
-  kAllowsDeferral = 1 << 6,
   kAcknowledgement = 1 << 7,
   kCandidateSet = 1 << 8,
   kCallList = 1 << 9,
   kRequestsChallenge = 1 << 10,
-  kEndsTalkspurt = 1 << 11,
   kIsUrgent = 1 << 12,
   kReception = 1 << 13,
   kClosesConnection = 1 << 14,
@@ -53,7 +51,7 @@ enum FrameFlag : unsigned {
   kFrameIsFallback = 1 << 4,
 };
 constexpr unsigned kFrameFlagBits = 5;
-// Feedback has a varint that holds the arrival count and `lacks_pair_slack` below the missing mask.
+// Feedback has a varint that holds the arrival count and a reserved bit below the missing mask.
 constexpr unsigned kArrivalCountBits = 3;
 static_assert(kMaxArrivalCount == (1 << kArrivalCountBits) - 1);
 
@@ -76,12 +74,10 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.requests_feedback, kRequestsFeedback) |
          select_bit(payload.precedes_pair, kPrecedesPair) |
          select_bit(payload.is_urgent, kIsUrgent) |
-         select_bit(payload.allows_deferral, kAllowsDeferral) |
          select_bit(payload.acknowledgement.has_value(), kAcknowledgement) |
          select_bit(!payload.candidate_set.empty(), kCandidateSet) |
          select_bit(!payload.call_list.empty(), kCallList) |
          select_bit(payload.requests_challenge, kRequestsChallenge) |
-         select_bit(payload.ends_talkspurt, kEndsTalkspurt) |
          select_bit(payload.closes_connection, kClosesConnection);
 }
 
@@ -102,7 +98,6 @@ ListenerStatus decode_link_status(ByteReader& reader) {
 void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
   writer.write(feedback.largest_number);
   writer.write_varint(std::uint64_t{feedback.missing_mask} << (kArrivalCountBits + 1) |
-                      select_bit(feedback.lacks_pair_slack, 1 << kArrivalCountBits) |
                       feedback.arrivals.size());
   for (const ArrivalReport& arrival : feedback.arrivals) {
     writer.write(arrival.number_offset);
@@ -122,7 +117,6 @@ Feedback decode_feedback(ByteReader& reader, std::uint64_t mask) {
   Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
   const std::uint64_t mask_and_count = reader.read_varint();
   feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> (kArrivalCountBits + 1));
-  feedback.lacks_pair_slack = (mask_and_count & 1 << kArrivalCountBits) != 0;
   const std::size_t arrival_count = mask_and_count % (1 << kArrivalCountBits);
   while (reader.is_valid() && feedback.arrivals.size() < arrival_count) {
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
@@ -250,9 +244,7 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->requests_feedback = has_field(kRequestsFeedback);
   payload->precedes_pair = has_field(kPrecedesPair);
   payload->is_urgent = has_field(kIsUrgent);
-  payload->allows_deferral = has_field(kAllowsDeferral);
   payload->requests_challenge = has_field(kRequestsChallenge);
-  payload->ends_talkspurt = has_field(kEndsTalkspurt);
   payload->closes_connection = has_field(kClosesConnection);
   payload->has_full_sequences = has_field(kHasFullSequences);
   payload->requests_clock_report = has_field(kRequestsClockReport);

@@ -24,9 +24,6 @@ inline constexpr std::size_t kRelayTagSize = 5;
 /// How long after a proof media may be forwarded to an address. It must stop 5 s after the address
 /// changes owner; the rest is for the transit of the last proof and of the last packet.
 inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
-/// The same for media with `ForwardRequest::needs_recent_proof`. With the transit of the proof and
-/// the time for which a relay holds media, it stays within the 300 ms that media may go unanswered.
-inline constexpr Duration kRecentProofAge = std::chrono::milliseconds(150);
 inline constexpr std::size_t kRouteProofSize = 5;
 /// As `BindRequest::certificate`, makes the relay forget the certificate of a device that stops.
 inline constexpr std::array<std::uint8_t, 1> kWithdrawnCertificate{0xff};

@@ -58,8 +58,7 @@ class PathSetDevice final : public Channel::Owner {
   DropCounters drops;
   CoreContext context{identity->device_id, tuning, defects, random, input_clock, directory, links};
   LocalLinks links{context, {sink, sink}};
-  DirectoryClient directory{identity, links.get_sink(),          random, cache, defects, drops,
-                            now,      LocalLinks::get_features()};
+  DirectoryClient directory{identity, links.get_sink(), random, cache, defects, drops, now};
   std::optional<PathSet> paths;
 };
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "crypto/hop_authentication.h"
 #include "crypto/random_sources.h"
 #include "directory/burst_timer.h"
 #include "relay/relay_server.h"
@@ -92,7 +93,16 @@ class RelayClientTest : public ::testing::Test {
       client_.handle_datagram({kLink, route.local}, datagram, now_);
     } else {
       ++received_packet_count_;
+      report_packet(context_.get_pool_map().find_relay(route.local).value(), datagram);
     }
+  }
+
+  /// Answers the trailer of `datagram`, because a relay stops unanswered media.
+  void report_packet(ServerId server, ByteView datagram) {
+    const SymmetricKey* key = client_.find_hop_key(server);
+    if (const auto trailer =
+            key != nullptr ? open_hop_trailer(datagram, *key, kLink) : std::nullopt)
+      client_.send_link_report(kLink, kLink, server, {.echo = trailer->fields.time});
   }
 
   void transmit_datagrams() {
@@ -148,10 +158,12 @@ class RelayClientTest : public ::testing::Test {
   std::size_t count_working_bindings(ConnectionId connection = {}) {
     received_packet_count_ = 0;
     for (const RelayBinding& binding : get_reachability().bindings) {
+      Bytes packet = make_packet(/*has_media=*/true, 100, connection);
+      randomize_tag(packet, random_);
       client_.forward_packet(kLink, binding.server,
                              {.traffic_class = TrafficClass::kVoice,
                               .destination = make_binding_id(identity_->device_id, kLink),
-                              .packet = make_packet(true, 100, connection)});
+                              .packet = packet});
     }
     run_for(2 * one_way_delay_);
     return received_packet_count_;
@@ -256,7 +268,7 @@ TEST_F(RelayClientTest, KeepsMediaFlowingWithOneSmallProofPerBindingAndInterval)
   run_for(400s);
   EXPECT_THAT(send_times_, SizeIs(300));
   EXPECT_THAT(std::set(send_times_.begin(), send_times_.end()), SizeIs(100));
-  EXPECT_EQ(sent_byte_count_, 300 * 63);
+  EXPECT_EQ(sent_byte_count_, 300 * 64);
   for (int count = 0; count < 200; ++count) ASSERT_EQ(count_working_bindings(), 3);
   EXPECT_THAT(take_events<directory_event::ReachabilityChanged>(), IsEmpty());
 }
@@ -317,7 +329,7 @@ TEST_F(RelayClientTest, MoveCostsTheSameWithThousandsOfRoutes) {
   sent_byte_count_ = 0;
   add_link();
   run_for(100ms);
-  EXPECT_EQ(sent_byte_count_, 6 * 63) << "two requests per relay";
+  EXPECT_EQ(sent_byte_count_, 6 * 64) << "two requests per relay";
   EXPECT_EQ(count_working_bindings(ConnectionId{2199}), 3);
 }
 

@@ -19,6 +19,12 @@ inline constexpr ConnectionId kOtherConnection{1};
 struct SentDatagram {
   UdpFlow flow;
   Bytes payload;
+
+  /// Returns whether `payload` is `packet` and a trailer.
+  [[nodiscard]] bool has_packet(ByteView packet) const {
+    return payload.size() == packet.size() + kHopTrailerSize &&
+           std::ranges::equal(ByteView(payload).first(packet.size()), packet);
+  }
 };
 
 /// Returns the message in `datagram`, whose views point into it. Throws if it has another type.
@@ -50,7 +56,7 @@ class RelayFixture : public ::testing::Test {
     Member member{identity,
                   derive_pool_keys(identity_.pool_secret, serial, identity.device_id),
                   parse_address(address),
-                  {.device = identity.device_id, .serial = serial}};
+                  {.device = identity.device_id, .serial = serial, .features = kSupportedFeatures}};
     update_routes(member, {.added = {{kConnection}}});
     return member;
   }
@@ -108,8 +114,10 @@ class RelayFixture : public ::testing::Test {
               BindStatus::kChallenge);
   }
 
+  /// Changes the tag of `packet` first, so that it is no duplicate.
   std::vector<SentDatagram> forward_packet(std::variant<BindingId, DeviceId> destination,
-                                           const Bytes& packet) {
+                                           Bytes& packet) {
+    randomize_tag(packet, random_);
     const ForwardRequest request{
         is_media_packet(packet) ? TrafficClass::kVoice : TrafficClass::kCheck, destination,
         alice_.request.serial, packet, needs_recent_proof_};
@@ -118,10 +126,10 @@ class RelayFixture : public ::testing::Test {
 
   /// Returns the addresses to which the relay sends `packet`.
   std::vector<SocketAddress> get_recipients(std::variant<BindingId, DeviceId> destination,
-                                            const Bytes& packet) {
+                                            Bytes& packet) {
     std::vector<SocketAddress> recipients;
     for (const SentDatagram& sent : forward_packet(destination, packet)) {
-      if (sent.payload == packet) recipients.push_back(sent.flow.remote);
+      if (sent.has_packet(packet)) recipients.push_back(sent.flow.remote);
     }
     return recipients;
   }

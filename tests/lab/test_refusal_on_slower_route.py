@@ -3,12 +3,8 @@
 import time
 from dataclasses import replace
 
-import pytest
-from calls_support import add_agent, connect_call
-
 from lab import WIFI
-
-pytestmark = pytest.mark.xfail(reason="core5-8")
+from tests.known_issues.calls_support import add_agent, connect_call
 
 
 def test_idle_slower_route_refuses_no_talkspurt(lab, fleet):

@@ -1,9 +1,7 @@
-"""T22: a relayed file stays off a metered link while Wi-Fi answers through another relay."""
+"""A relayed file stays off a metered link while Wi-Fi answers through another relay."""
 
 import time
 from collections import Counter
-
-import pytest
 
 from lab import Nat
 
@@ -25,7 +23,6 @@ def list_answers(link):
     ]
 
 
-@pytest.mark.xfail(reason="core8-1", strict=False)
 def test_relay_crash_keeps_file_off_metered_link(lab, fleet, tmp_path):
     alice = fleet.add_phone(
         "alice", wifi=lab.add_wifi(Nat.SYMMETRIC), lte=lab.add_lte(), start=False

@@ -1,4 +1,4 @@
-"""One region of the peak on the second call core. The bounds are far looser than the targets."""
+"""One region of the peak. The bounds are far looser than the targets."""
 
 import pytest
 
@@ -8,7 +8,7 @@ from bench.sim.simulator_runs import run_scenario
 
 @pytest.mark.parametrize("scenario", ["peak_tower_failure", "peak_elastic"])
 def test_tower_failure_is_safe_and_leaves_calls_audible(build_directory, scenario):
-    simulator = build_directory / "bin" / "roamlink-sim-v2"
+    simulator = build_directory / "bin" / "roamlink-sim"
     summary = run_scenario(simulator, scenario, "--scale=0.0125", "--seed=1", "--threads=2")
 
     assert group_violations(summary)["safety"] == 0, summary["violations_by_check"]

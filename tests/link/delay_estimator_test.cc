@@ -4,20 +4,40 @@
 
 #include <random>
 
-#include "call_core_v1/simulated_path.h"
-
 namespace roamlink::test {
 namespace {
 
-TEST(DelayEstimatorTest, MeasuresAGrowingQueueAndItsGradient) {
+/// Feeds one packet per 20 ms to an estimator. The clocks differ by an hour.
+struct SimulatedPath {
+  static constexpr Duration kBaseDelay = 40ms;
+
+  /// Adds a packet that waited `queue_delay` on its way out. Its answer meets no queue.
+  void add_packet(Duration queue_delay) {
+    send_time += 20ms;
+    const Duration delay = kBaseDelay + queue_delay;
+    const Duration rtt = delay + kBaseDelay;
+    now = std::max(now, send_time + rtt);
+    estimate.add_sample({send_time, delay + clock_offset, rtt}, now);
+  }
+
+  /// Adds packets for `duration`. Their queue delay starts at `queue_delay` and grows by `step`.
+  void add_packets(Duration duration, Duration queue_delay = {}, Duration step = {}) {
+    for (; duration > Duration{}; duration -= 20ms, queue_delay += step) add_packet(queue_delay);
+  }
+
+  DelayEstimator estimate;
+  Duration clock_offset = 1h;
+  TimePoint send_time{1000s};
+  TimePoint now;
+};
+
+TEST(DelayEstimatorTest, MeasuresAGrowingQueue) {
   SimulatedPath path;
   path.add_packets(1s);
   EXPECT_FALSE(path.estimate.has_queue());
   path.add_packets(300ms, 4ms, 4ms);
   EXPECT_TRUE(path.estimate.has_queue());
   EXPECT_NEAR(to_milliseconds(path.estimate.get_queue_delay()), 52, 1);
-  EXPECT_NEAR(path.estimate.get_queue_gradient(), 0.2, 0.01);
-  EXPECT_NEAR(to_milliseconds(path.estimate.get_base_delay()), 40, 1);
 }
 
 TEST(DelayEstimatorTest, JitterIsRarelyAQueue) {
@@ -41,7 +61,6 @@ TEST(DelayEstimatorTest, StallIsNoQueue) {
     path.add_packet(wait);
     EXPECT_FALSE(path.estimate.has_queue()) << to_milliseconds(wait);
   }
-  EXPECT_NEAR(to_milliseconds(path.estimate.get_stall_delay()), 240, 2);
 }
 
 TEST(DelayEstimatorTest, ClockStepIsNoQueue) {

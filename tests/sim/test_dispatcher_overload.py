@@ -1,14 +1,11 @@
-"""A dispatcher whose recovery from an outage needs more than its core does not recover.
+"""A dispatcher whose recovery from an outage needs more than its core must still recover.
 
 2,200 calls at five times the default CPU costs behave like the scenario's 10,000, and run faster.
 """
 
 from pathlib import Path
 
-import pytest
-from simulator_support import run_scenario
-
-pytestmark = pytest.mark.xfail(reason="dispatcher-1", raises=AssertionError)
+from tests.known_issues.simulator_support import run_scenario
 
 SCENARIO_PATH = Path(__file__).parents[2] / "scenarios" / "dispatcher_outage.toml"
 OVERRIDES = (

@@ -41,26 +41,14 @@ def run_scenario(build_directory, tmp_path):
     return run
 
 
-@pytest.mark.parametrize(
-    "pause_ms",
-    [100, pytest.param(1500, marks=pytest.mark.xfail(reason="trace-1", raises=AssertionError))],
-)
+@pytest.mark.parametrize("pause_ms", [100, 1500])
 def test_downlink_pause_does_not_interrupt_uplink_audio(run_scenario, pause_ms):
     trace = create_trace([(8000, pause_ms), (1000, 0)])
     summary = run_scenario(CALL, f"links.lte.downlink_trace={trace}")
     assert summary["violations_by_check"] == {}
 
 
-@pytest.mark.parametrize(
-    "pauses_ms",
-    [
-        [0],
-        pytest.param(
-            [20, 60, 10, 120, 30, 40, 250],
-            marks=pytest.mark.xfail(reason="trace-2", raises=AssertionError),
-        ),
-    ],
-)
+@pytest.mark.parametrize("pauses_ms", [[0], [20, 60, 10, 120, 30, 40, 250]])
 def test_file_uses_the_capacity_between_uplink_pauses(run_scenario, pauses_ms):
     trace = create_trace([(200, pause_ms) for pause_ms in [*pauses_ms, 0]])
     summary = run_scenario(TRANSFER, f"links.lte.uplink_trace={trace}")
