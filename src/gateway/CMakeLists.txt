@@ -1,1 +1,1 @@
-roamlink_add_module(gateway roamlink_call_core_v2)
+roamlink_add_module(gateway roamlink_call_core)
