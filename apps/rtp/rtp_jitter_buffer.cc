@@ -73,7 +73,7 @@ std::optional<RtpJitterBuffer::FrameInfo> RtpJitterBuffer::take_frame(std::span<
     return std::nullopt;
   }
   if (!talkspurt_) {
-    talkspurt_ = {.clock = SampleClock(2 * kMaxHold)};
+    talkspurt_ = {.clock = SampleClock(2 * kMaxHold, /*max_jitter=*/2 * kMaxHold)};
     due_time_ = now;
   }
   Talkspurt& talkspurt = *talkspurt_;
