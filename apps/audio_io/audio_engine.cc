@@ -149,7 +149,7 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
 
 bool AudioEngine::mix_calls(const PlaybackBlock& block, std::span<float> output) {
   const std::scoped_lock lock(mutex_);
-  mixer_.mix_samples(block.start_time, output, block.deadline_margin);
+  mixer_.mix_samples(block.timing, output);
   return !mixer_.is_idle();
 }
 

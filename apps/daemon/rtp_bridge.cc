@@ -27,6 +27,9 @@ constexpr std::uint32_t kOutputBitrate = 64'000;
 constexpr Duration kMaxPollDuration = milliseconds(20);
 /// A datagram that has waited longer, because this process was stalled, is not played late.
 constexpr Duration kMaxDatagramAge = milliseconds(100);
+/// Packets that are missed by more, because this process was stalled, are omitted: a burst of them
+/// would stay in the receiver's buffer as delay.
+constexpr Duration kMaxPacketLag = milliseconds(60);
 /// The previous call plays its frames for at most one deadline.
 constexpr Duration kReleaseTimeout = kMaxFrameDeadline + std::chrono::seconds(1);
 
@@ -84,8 +87,9 @@ class RtpPort::Sink final : public AudioSink {
   explicit Sink(std::shared_ptr<RtpPort> port) : port_(std::move(port)) {}
 
   Result<PlaybackBlock> wait_for_block() override {
-    block_time_ = clock_.wait_for_frame_end();
-    return PlaybackBlock{block_time_, kFrameSampleCount};
+    block_time_ = clock_.wait_for_frame_end(kMaxPacketLag);
+    return PlaybackBlock{{.start_time = steady_clock::now(), .lookahead = kFrameDuration},
+                         kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {

@@ -32,11 +32,10 @@ bool AudioMixer::select_copy(const Source& source, Duration deadline, const Enco
   return true;
 }
 
-void AudioMixer::mix_samples(TimePoint start_time, std::span<float> output,
-                             Duration deadline_margin) {
+void AudioMixer::mix_samples(const BlockTiming& timing, std::span<float> output) {
   std::ranges::fill(output, 0.0F);
   for (auto& [source, buffer] : buffers_) {
-    buffer.mix_samples(start_time, output, deadline_margin);
+    buffer.mix_samples(timing, output);
   }
   for (float& sample : output) {
     sample = std::clamp(sample, -1.0F, 1.0F);

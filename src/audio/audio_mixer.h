@@ -19,7 +19,7 @@ class AudioMixer {
   /// A frame that one named device sends on several calls is played once.
   void add_frame(const Source& source, Duration deadline, EncodedFrame frame);
   /// Overwrites `output`. See PlayoutBuffer::mix_samples.
-  void mix_samples(TimePoint start_time, std::span<float> output, Duration deadline_margin = {});
+  void mix_samples(const BlockTiming& timing, std::span<float> output);
   void remove_call(CallId call);
   void remove_sources() { buffers_.clear(); }
   /// Returns the sources whose audio remains to be played.

@@ -22,11 +22,8 @@ constexpr Duration kMaxLiveBlockDuration = milliseconds(100);
 /// The longest bursts of blocks. A lag of the capture counts against the deadline, so a pause of
 /// the input must not pass for one.
 constexpr Duration kMaxCaptureLag = milliseconds(70);
-constexpr Duration kMaxPlaybackLag = milliseconds(200);
 /// The time within which a call's thread notices its removal.
 constexpr Duration kReceiveTimeout = milliseconds(100);
-/// Pushes the last samples of a talkspurt out of the resampler.
-constexpr Duration kResamplerFlushDuration = milliseconds(3);
 
 }  // namespace
 
@@ -40,9 +37,7 @@ Result<std::unique_ptr<CallAudio>> CallAudio::create(const AudioOptions& options
 }
 
 CallAudio::CallAudio(std::uint32_t sample_rate)
-    : sample_rate_(sample_rate),
-      playback_clock_(kMaxPlaybackLag),
-      playback_resampler_(kSampleRate, sample_rate) {}
+    : sample_rate_(sample_rate), playback_(sample_rate) {}
 
 CallAudio::~CallAudio() {
   for (auto& [id, added] : calls_) {
@@ -51,10 +46,6 @@ CallAudio::~CallAudio() {
   for (auto& [id, added] : calls_) {
     added->receiver.join();
   }
-}
-
-Duration CallAudio::get_duration(std::size_t sample_count) const {
-  return Duration(std::chrono::seconds(sample_count)) / sample_rate_;
 }
 
 Result<void> CallAudio::add_call(CallId id, std::unique_ptr<AudioCall> call,
@@ -94,7 +85,7 @@ void CallAudio::remove_call(CallId id) {
     entry.mapped()->receiver.join();
   }
   const std::scoped_lock playback_lock(playback_mutex_);
-  mixer_.remove_call(id);
+  playback_.get_mixer().remove_call(id);
 }
 
 void CallAudio::receive_frames(CallId id, AddedCall& added) {
@@ -111,7 +102,7 @@ void CallAudio::receive_frames(CallId id, AddedCall& added) {
       const AudioMixer::Source source(frame->speaker, id);
       const Duration deadline = frame->deadline;
       const std::scoped_lock lock(playback_mutex_);
-      mixer_.add_frame(source, deadline, to_encoded_frame(std::move(*frame), now));
+      playback_.get_mixer().add_frame(source, deadline, to_encoded_frame(std::move(*frame), now));
     } else if (format.get_foreign_format() && frame->speaker.empty()) {
       added.call->reject_format();  // A group goes on without that member's frames.
     }
@@ -120,7 +111,7 @@ void CallAudio::receive_frames(CallId id, AddedCall& added) {
 
 void CallAudio::write_samples(std::span<const std::int16_t> samples) {
   const std::scoped_lock lock(capture_mutex_);
-  const bool is_recording = get_duration(samples.size()) > kMaxLiveBlockDuration;
+  const bool is_recording = to_duration(samples.size(), sample_rate_) > kMaxLiveBlockDuration;
   const std::size_t block_size =
       is_recording ? kFrameSampleCount * sample_rate_ / kSampleRate : samples.size();
   while (!samples.empty()) {
@@ -137,7 +128,7 @@ void CallAudio::end_talkspurt() {
     return;
   }
   capture_block(
-      std::vector<std::int16_t>(sample_rate_ * kResamplerFlushDuration / std::chrono::seconds(1)),
+      std::vector<std::int16_t>(sample_rate_ * Resampler::kMaxDelay / std::chrono::seconds(1)),
       /*is_live=*/false);
   talkspurt_->assembler.add_final_silence();
   send_frames(/*ends_talkspurt=*/true);
@@ -149,7 +140,7 @@ void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_liv
     talkspurt_.emplace(
         Talkspurt{Resampler(sample_rate_, kSampleRate), SampleClock(kMaxCaptureLag)});
   }
-  const Duration duration = get_duration(samples.size());
+  const Duration duration = to_duration(samples.size(), sample_rate_);
   TimePoint latest_start_time = steady_clock::now() - duration;
   if (const std::optional<TimePoint> end_time = talkspurt_->clock.get_end_time();
       end_time && !is_live) {
@@ -190,30 +181,13 @@ void CallAudio::send_frames(bool ends_talkspurt) {
 
 void CallAudio::read_samples(std::span<std::int16_t> samples) {
   const std::scoped_lock lock(playback_mutex_);
-  const Duration duration = get_duration(samples.size());
-  // Frames arrive at most about one frame before they are due, so a longer block starts earlier.
-  TimePoint time = playback_clock_.date_block(
-      duration, steady_clock::now() - std::max<Duration>(duration - kFrameDuration, {}));
-  std::array<float, kFrameSampleCount> buffer{};
-  while (!samples.empty()) {
-    if (playback_samples_.empty()) {
-      const std::size_t needed_count = (samples.size() * kSampleRate - 1) / sample_rate_ + 1;
-      const auto mixed = std::span(buffer).first(std::min(needed_count, buffer.size()));
-      mixer_.mix_samples(time, mixed, kCodecDelay);
-      time += to_duration(mixed.size());
-      playback_resampler_.convert_samples(mixed, playback_samples_);
-    }
-    const auto count = static_cast<int>(std::min(samples.size(), playback_samples_.size()));
-    src_float_to_short_array(playback_samples_.data(), samples.data(), count);
-    playback_samples_.erase(playback_samples_.begin(), playback_samples_.begin() + count);
-    samples = samples.subspan(static_cast<std::size_t>(count));
-  }
+  playback_.read_samples(samples, steady_clock::now());
 }
 
 std::vector<AudioSpeaker> CallAudio::list_speakers() {
   const std::scoped_lock lock(playback_mutex_);
   std::vector<AudioSpeaker> speakers;
-  for (auto& [name, call] : mixer_.list_sources()) {
+  for (auto& [name, call] : playback_.get_mixer().list_sources()) {
     speakers.push_back({call, std::move(name)});
   }
   return speakers;

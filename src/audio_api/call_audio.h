@@ -9,8 +9,8 @@
 #include <thread>
 #include <vector>
 
-#include "audio/audio_mixer.h"
 #include "audio/frame_assembler.h"
+#include "audio/playback_stream.h"
 #include "audio/resampler.h"
 #include "audio/sample_clock.h"
 #include "roamlink/audio_types.h"
@@ -58,7 +58,6 @@ class CallAudio {
   };
 
   explicit CallAudio(std::uint32_t sample_rate);
-  [[nodiscard]] Duration get_duration(std::size_t sample_count) const;
   /// Runs on the call's own thread until the call ends or is removed.
   void receive_frames(CallId id, AddedCall& added);
   /// Unless `is_live`, the block follows its predecessor, also into the future.
@@ -77,11 +76,8 @@ class CallAudio {
   std::mutex capture_mutex_;
   std::optional<Talkspurt> talkspurt_;
 
-  std::mutex playback_mutex_;  ///< Guards the remaining members.
-  AudioMixer mixer_;
-  SampleClock playback_clock_;
-  Resampler playback_resampler_;
-  std::vector<float> playback_samples_;  ///< Mixed at `sample_rate_`, and not yet read.
+  std::mutex playback_mutex_;
+  PlaybackStream playback_;
 };
 
 }  // namespace roamlink

@@ -20,7 +20,7 @@ class OnsetSink final : public AudioSink {
   explicit OnsetSink(std::optional<Duration>& onset) : onset_(onset) {}
 
   Result<PlaybackBlock> wait_for_block() override {
-    return PlaybackBlock{kSubmitTime + elapsed_, kFrameSampleCount};
+    return PlaybackBlock{{kSubmitTime + elapsed_}, kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {
