@@ -507,12 +507,10 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
 bool Conversation::check_frame_format(CallId call, const Frame& frame) {
   Member& member = members_.at(call);
   FrameFormatChecker& checker = member.formats[frame.speaker];
-  if (checker.get_foreign_format()) {
-    return false;
-  }
+  const bool was_foreign = checker.get_foreign_format().has_value();
   const bool is_playable = checker.check_frame(frame.payload);
   const std::optional<ForeignFormat> format = checker.get_foreign_format();
-  if (!format) {
+  if (!format || was_foreign) {
     return is_playable;
   }
   if (member.is_outgoing && member.is_group) {
