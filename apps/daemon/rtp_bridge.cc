@@ -41,14 +41,13 @@ class RtpPort::Source final : public AudioSource {
       : port_(std::move(port)), receiver_(port_->first_header_.payload_type) {}
 
   Result<CapturedFrame> read_frame(std::span<float> samples) override {
-    RtpJitterBuffer& buffer = receiver_.get_buffer();
     read_datagrams();
     const TimePoint now = steady_clock::now();
-    if (const auto frame = buffer.take_frame(samples, now)) {
+    if (const auto frame = receiver_.take_frame(samples, now)) {
       return CapturedFrame{.end_time = frame->end_time, .ends_talkspurt = frame->ends_talkspurt};
     }
     const timespec timeout =
-        to_timespec(std::clamp(buffer.get_next_timeout(now), now, now + kMaxPollDuration) - now);
+        to_timespec(std::clamp(receiver_.get_next_timeout(now), now, now + kMaxPollDuration) - now);
     pollfd request{.fd = port_->socket_.get_descriptor(), .events = POLLIN};
     ppoll(&request, 1, &timeout, nullptr);
     return CapturedFrame{.has_samples = false};
@@ -61,12 +60,13 @@ class RtpPort::Source final : public AudioSource {
       if (!size) {
         return;
       }
+      const Duration age = port_->socket_.read_datagram_age();
+      const TimePoint arrival_time = steady_clock::now() - age;
       // A datagram from before the call was meant for another one.
-      if (port_->socket_.read_datagram_age() >
-          std::min(kMaxDatagramAge, steady_clock::now() - start_time_)) {
+      if (age > kMaxDatagramAge || arrival_time < start_time_) {
         continue;
       }
-      const auto cause = receiver_.add_datagram(ByteView(datagram_).first(*size));
+      const auto cause = receiver_.add_datagram(ByteView(datagram_).first(*size), arrival_time);
       if (cause && std::has_single_bit(++drop_counts_[*cause])) {
         report_warning(fmt::format("dropped a datagram at {} of --rtp-bridge ({} so far): {}",
                                    port_->get_addresses().listen.to_string(), drop_counts_[*cause],
