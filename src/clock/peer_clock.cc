@@ -81,6 +81,7 @@ void PeerClock::record_report(const ClockReport& report) {
   if (send_time_ < std::max(report_send_time_, min_peer_time_)) return;
   report_time_ = arrival_time_;
   report_send_time_ = send_time_;
+  distrusts_reference_ = false;
   peer_offsets_.clear();
   for (const ClockReading& reading : report) {
     const Duration lower = reading.timestamp * kTimestampTick - send_time_.since_origin;
@@ -207,9 +208,8 @@ void PeerClock::handle_local_discontinuity(TimePoint now) {
 }
 
 void PeerClock::record_step() {
-  discard_peer_reference();
   report_send_time_ = {Duration::min()};
-  distrusts_servers_ = true;
+  distrusts_reference_ = distrusts_servers_ = true;
   route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
@@ -218,13 +218,6 @@ void PeerClock::record_step() {
 void PeerClock::discard_bounds() {
   filter_.discard_bounds();
   limiter_.discard_bounds();
-}
-
-void PeerClock::discard_peer_reference() {
-  std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
-    return offset.source == ClockSource::kReference;
-  });
-  reference_offset_.reset();
 }
 
 void PeerClock::update_common_offsets() {
@@ -285,8 +278,8 @@ OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
   const OffsetRange reference =
       reference_offset_->proven + DriftRange{}.get_change(arrival_time_ - comparison_time_);
   if (proven.overlaps(reference)) return proven.narrow_to(reference);
-  device_.record_reference_conflict();
-  discard_peer_reference();
+  if (!std::exchange(distrusts_reference_, true)) device_.record_reference_conflict();
+  reference_offset_.reset();
   return proven;
 }
 
@@ -327,16 +320,17 @@ void PeerClock::update_offset() {
   const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
   if (!measured) return;
   if (compared_sample_count_ != device_.get_sample_count()) update_common_offsets();
-  const OffsetRange bounds = apply_reference(measured->proven);
+  const OffsetRange referenced = apply_reference(measured->proven);
+  const OffsetRange bounds = distrusts_reference_ ? measured->proven : referenced;
   auto [proven, likely] = apply_servers({bounds, bounds.narrow_to(measured->likely)});
   if (!server_offset_ && arrival_time_ < idle_inbound_end_time_)
     likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
-  if (reference_offset_) {
-    limiter_.discard_bounds();
-    return;
-  }
+  // With references, no assumption about the route may admit a frame.
+  if (reference_offset_) max_error_ = std::max(max_error_, offset_ - referenced.lower);
+  // The limiter guards only a bound that rests on the connection's packets.
+  if (bounds.lower > measured->proven.lower) return limiter_.discard_bounds();
   if (needs_restart_ && server_offset_)
     max_error_ = std::max(max_error_, offset_ - server_offset_->likely.lower + kAsymmetryMargin);
   if (route_offset_) max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
@@ -370,6 +364,7 @@ bool PeerClock::is_drift_critical(Duration slack) const {
 }
 
 bool PeerClock::needs_report(TimePoint now) const {
+  if (reference_offset_ && distrusts_reference_) return true;
   const bool is_urgent =
       reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
   return now - report_time_ > (is_urgent ? kMinReportInterval : kReportInterval);

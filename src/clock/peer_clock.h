@@ -81,7 +81,6 @@ class PeerClock {
   /// Distrusts the offsets of both devices, which may not have noticed the step.
   void record_step();
   void discard_bounds();
-  void discard_peer_reference();
   /// Compares the offsets of both devices.
   void update_common_offsets();
   /// These narrow the ranges of the connection's own packets.
@@ -138,6 +137,9 @@ class PeerClock {
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
   bool is_bounded_ = true;
+  /// A step or a conflict followed the peer's last report, so `reference_offset_` only lowers the
+  /// offset by which frames expire.
+  bool distrusts_reference_ = false;
   /// `server_offset_` has not agreed with a round trip since a step.
   bool distrusts_servers_ = false;
   /// `server_offset_` shows a step, so the next round trip replaces the bounds of earlier packets.
