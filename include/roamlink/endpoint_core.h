@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -43,6 +44,9 @@ struct EndpointSettings {
   bool keeps_existing_record = false;
   std::function<bool(const std::string& name)> is_allowed_member;
   bool keeps_invitations = false;
+  /// The wall clock's time, if known. It orders the device's records after those of its lost or
+  /// replaced state directories, even if the pool has lost them too.
+  std::chrono::system_clock::time_point start_time;
 };
 
 /// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.

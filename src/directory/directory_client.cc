@@ -239,6 +239,10 @@ void DirectoryClient::keep_existing_record() {
   implementation_->relays_.keep_existing_certificate();
 }
 
+void DirectoryClient::set_start_time(std::chrono::system_clock::time_point time) {
+  implementation_->registry_.set_start_time(time);
+}
+
 void DirectoryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   implementation_->registry_.start_lookup(peer, now, is_background);
   implementation_->finish_input(now);

@@ -140,6 +140,8 @@ class DirectoryClient {
   /// Makes `publish_record` write only if the pool has no valid record of this device, and
   /// `withdraw_certificate` spare a certificate that another process gave to a relay.
   void keep_existing_record();
+  /// See `EndpointSettings::start_time`.
+  void set_start_time(std::chrono::system_clock::time_point time);
   /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
   /// was read after they started, in the order of their start.
   /// With `is_background`, retries only back off.

@@ -67,7 +67,7 @@ class RegistryClient::Implementation {
                  .scheduler = RetryScheduler(random, is_naive_),
                  .nonces = NonceSequence(random),
                  .keys = load_pool_keys(cache, identity_->certificate)},
-        publisher_(channel_),
+        publisher_(channel_, cache),
         lookups_(channel_) {
     is_revoked_ = channel_.pool_map->is_revoked(identity_->certificate);
     if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
@@ -141,6 +141,9 @@ class RegistryClient::Implementation {
   }
 
   void keep_existing_record() { publisher_.keep_existing_record(); }
+  void set_start_time(std::chrono::system_clock::time_point time) {
+    publisher_.set_start_time(time);
+  }
 
   void start_lookup(DeviceId peer, TimePoint now, bool is_background) {
     lookups_.start_lookup(peer, now, is_background);
@@ -593,6 +596,10 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
 void RegistryClient::repeat_update(TimePoint now) { implementation_->repeat_update(now); }
 
 void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
+
+void RegistryClient::set_start_time(std::chrono::system_clock::time_point time) {
+  implementation_->set_start_time(time);
+}
 
 void RegistryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   implementation_->start_lookup(peer, now, is_background);

@@ -64,6 +64,7 @@ class RegistryClient {
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);
   void keep_existing_record();
+  void set_start_time(std::chrono::system_clock::time_point time);
   void start_lookup(DeviceId peer, TimePoint now, bool is_background = false);
   [[nodiscard]] bool is_revoked() const;
   [[nodiscard]] std::string_view get_pool_error() const;

@@ -45,6 +45,7 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
                  environment.random, now),
       groups_(context_, events_, environment.cache, settings) {
+  directory_.set_start_time(settings.start_time);
   if (settings.keeps_existing_record) directory_.keep_existing_record();
   transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }
