@@ -40,7 +40,8 @@ class DirectoryClient::Implementation {
         is_from_relay = relays_.handle_datagram(route, datagram, now);
         report_link_health(route.link, now);
         burst_timer_.set_idle_limit(relays_.get_keepalive_interval());
-        registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
+        if (relays_.poll_epoch_decrease()) registry_.forget_reported_epochs();
+        registry_.handle_pool_epoch(relays_.poll_reported_epoch(), now);
         if (relays_.poll_quorum_restart()) handle_quorum_restart(now);
         break;
       case DatagramProtocol::kLocal:

@@ -410,6 +410,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   relay.has_failed = false;
   relay.has_requested_certificate |= state.needs_certificate();
   if (state.is_proven() && request->send_time >= relay.epoch_time) {
+    relay.has_epoch_decreased |= response.pool_map_epoch < relay.epoch;
     relay.epoch = response.pool_map_epoch;
     relay.epoch_time = request->send_time;
   }

@@ -30,6 +30,7 @@ struct HomeRelay {
   /// The epoch of its pool map, and when this device sent the request that it answered with it.
   std::uint64_t epoch = 0;
   TimePoint epoch_time = kDistantPast;
+  bool has_epoch_decreased = false;
 };
 
 /// What the links of a device share about its pool.

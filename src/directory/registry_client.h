@@ -52,6 +52,8 @@ class RegistryClient {
   [[nodiscard]] const PoolMap& get_pool_map() const;
   /// Downloads the pool map if `epoch`, which an authenticated server reported, is newer.
   void handle_pool_epoch(std::uint64_t epoch, TimePoint now);
+  /// Makes any epoch after the first one count as new, because a server has lost its maps.
+  void forget_reported_epochs();
   /// Takes the revocations of an authentic map from any source, such as a peer, and adopts the map
   /// if it succeeds the current one. Returns whether either changed.
   bool adopt_pool_map(ByteView encoded, TimePoint now);

@@ -92,6 +92,13 @@ void RelayClient::add_link(LinkId link, const LinkConfig& config, TimePoint now)
 
 void RelayClient::remove_link(LinkId link) { links_.at(to_underlying(link)).reset(); }
 
+bool RelayClient::poll_epoch_decrease() {
+  bool has_decreased = false;
+  for (HomeRelay& relay : pool_.relays)
+    has_decreased |= std::exchange(relay.has_epoch_decreased, false);
+  return has_decreased;
+}
+
 bool RelayClient::poll_quorum_restart() {
   const auto restart_count = std::ranges::count_if(pool_.relays, &HomeRelay::may_have_restarted);
   if (2 * restart_count <= std::ssize(pool_.relays)) return false;

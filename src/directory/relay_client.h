@@ -18,8 +18,10 @@ class RelayClient {
   /// Nothing is sent before this call.
   void set_pool_keys(const PoolKeys& keys, TimePoint now);
   void handle_pool_map_change(TimePoint now);
-  /// Returns the highest pool map epoch that a relay has reported.
-  [[nodiscard]] std::uint64_t get_reported_epoch() const { return reported_epoch_; }
+  /// Returns the highest pool map epoch that a relay has reported since the last call, or 0.
+  [[nodiscard]] std::uint64_t poll_reported_epoch() { return std::exchange(reported_epoch_, 0); }
+  /// Returns whether a relay's epoch has decreased since the last call, as after a redeployment.
+  [[nodiscard]] bool poll_epoch_decrease();
   /// Returns whether most home servers may have restarted since the last true result. Only then can
   /// every copy of the device's record have been erased, or replaced by a backup.
   [[nodiscard]] bool poll_quorum_restart();

@@ -469,7 +469,7 @@ TEST_F(RelayClientTest, IdleDeviceLearnsOfAChangeOfServersAtOnce) {
   relays_[homes_[0]]->set_pool_map(fleet_.get_pool_map(), now_);
   transmit_output(*relays_[homes_[0]]);
   run_for(90ms);
-  EXPECT_EQ(client_.get_reported_epoch(), fleet_.get_pool_map()->get_epoch());
+  EXPECT_EQ(client_.poll_reported_epoch(), fleet_.get_pool_map()->get_epoch());
 }
 
 TEST_F(RelayClientTest, KeepsItsBindingsThroughAnOutageOfThirtySeconds) {
@@ -604,7 +604,7 @@ TEST_F(RelayClientTest, LeavesAServerThatIsRemovedFromThePool) {
   client_.handle_pool_map_change(now_);
   run_for(5s);
   EXPECT_EQ(get_bound_servers(), (std::set{homes_[1], homes_[2]}));
-  EXPECT_EQ(client_.get_reported_epoch(), fleet_.get_pool_map()->get_epoch());
+  EXPECT_EQ(client_.poll_reported_epoch(), fleet_.get_pool_map()->get_epoch());
 }
 
 }  // namespace
