@@ -32,6 +32,10 @@ Result<void> remove_existing_file(FileSystem& file_system, const std::string& pa
 /// Returns whether `path` has an entry, and fails if that cannot be determined.
 Result<bool> check_existence(FileSystem& file_system, const std::string& path);
 
+/// Returns the FileSystem::get_mount_depth of the nearest ancestor of `path` that exists, which may
+/// be `path` itself. That of a dangling symbolic link is 0.
+std::uint16_t find_mount_depth(FileSystem& file_system, std::string path);
+
 /// Deletes the file at `path`. Returns whether it existed, and fails if it may remain.
 Result<bool> remove_if_present(FileSystem& file_system, const std::string& path);
 
