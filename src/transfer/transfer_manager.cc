@@ -303,6 +303,7 @@ class TransferManager::Implementation {
       if (incoming && incoming->is_delivery_undecided()) continue;
       const TransferRecord& record = table_.find_transfer(id)->get_record();
       if (record.phase == RecordPhase::kCompleted && !record.is_resubmitted) continue;
+      if (incoming && record.failure == TransferFailure::kExpired) continue;
       return tl::unexpected(make_save_error(record, error));
     }
     return {};
@@ -344,6 +345,7 @@ class TransferManager::Implementation {
           is_loading_ = false;
           context_.is_load_failure_persistent = true;
           restore_rows(std::move(rows), time);
+          if (!context_.load_error) start_receive_directory_scan(context_, table_, tasks_, time);
         },
         now);
   }
