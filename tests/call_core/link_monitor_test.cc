@@ -323,6 +323,23 @@ TEST_F(LinkMonitorTest, CountsLossFromTheTrailers) {
   EXPECT_TRUE(monitor_.get_feedback(now_).is_lossy);
 }
 
+TEST_F(LinkMonitorTest, VoiceThatOvertakesFilePacketsAtTheRelayIsNoLoss) {
+  for (const Duration file_age : {0ms, 1ms}) {
+    for (const unsigned file_count : {1U, 3U, 15U, 20U}) {
+      for (int index = 0; index < 150; ++index) {
+        run_for(kFrameInterval);
+        const unsigned first_count = std::exchange(count_, count_ + file_count);
+        receive_packet({});
+        count_ = first_count;
+        for (unsigned file = 0; file < file_count; ++file)
+          receive_packet({}, file_age, Content::kFile);
+        ++count_;
+      }
+      EXPECT_LT(get_snapshot().downlink.loss_ratio, 0.02) << file_count << " file packets";
+    }
+  }
+}
+
 TEST_F(LinkMonitorTest, PacketsThatAreHeldToSavePowerRaiseTheCostByTheirDelay) {
   receive_voice(1s);
   const Duration cost = get_snapshot().cost;

@@ -34,9 +34,15 @@ RelayStream::Arrival RelayStream::handle_trailer(const HopTrailer& trailer, Cont
 std::size_t RelayStream::count_sent_packets(const HopTrailer& trailer, TimePoint now) {
   // After a pause, the count may have wrapped or restarted.
   const bool is_continuous = now - arrival_time_ < kIdleTimeout;
-  if (is_continuous && subtract_hop_times(trailer.fields.time, echo_) < Duration{}) return 0;
-  const unsigned difference = unsigned{trailer.count} - std::exchange(count_, trailer.count);
-  return is_continuous ? difference % kTrailerCountModulus : 1;
+  const Duration interval = subtract_hop_times(trailer.fields.time, count_time_);
+  const unsigned difference = (unsigned{trailer.count} - count_) % kTrailerCountModulus;
+  // The relay's queue reorders packets after numbering them. Within one hop time, a gap cannot be
+  // told from that, so the next later trailer counts it.
+  if (is_continuous && (interval < Duration{} || (interval == Duration{} && difference != 1)))
+    return 0;
+  count_ = trailer.count;
+  count_time_ = trailer.fields.time;
+  return is_continuous ? difference : 1;
 }
 
 bool RelayStream::poll_overdue(TimePoint now) {

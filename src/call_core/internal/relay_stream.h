@@ -62,6 +62,7 @@ class RelayStream {
   HopBaseline baseline_;
   HopTime echo_{};          ///< Of the trailer that arrived last.
   std::uint8_t count_ = 0;  ///< Of the trailer that was sent last.
+  HopTime count_time_{};    ///< Of that trailer.
   /// How many reports have said that the stream is overdue. Absent unless it is.
   std::optional<std::uint8_t> overdue_report_count_;
   TimePoint arrival_time_ = kDistantPast;
