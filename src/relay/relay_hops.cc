@@ -79,7 +79,7 @@ bool RelayServer::accept_flow_packet(const RelayFlow& flow, WideHopTime time, co
     ++stats_.replayed_count;
     return false;
   }
-  // A report would blame the speaker's uplink for the relay's delay.
+  // Without a kernel timestamp, a report would blame the speaker's uplink for the relay's delay.
   if (input.now - input.arrival_time > SendQueue::kMaxMediaAge) {
     ++stats_.expired_count;
     return false;
@@ -92,7 +92,7 @@ void RelayServer::forward_flow_packet(RelayFlow& flow, const HopFields& fields, 
                                       std::optional<BindingId> report_binding, const Input& input) {
   const TimePoint now = input.now;
   ++stats_.flow_packet_count;
-  FlowReport report = flow.record_packet(time, now);
+  FlowReport report = flow.record_packet(time, input.receive_time);
   BindingTable::BindingList bindings = bindings_.list_bindings(flow.listener);
   const Downlink::Context context{bindings, *this, stats_, now};
   Downlink& downlink = open_downlink(flow.listener, context);

@@ -59,7 +59,7 @@ void RelayServer::request_proofs(const std::vector<BoundAddress>& addresses, Tim
 }
 
 void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now,
-                                  Duration queue_delay) {
+                                  Duration queue_delay, TimePoint receive_time) {
   ++stats_.received_count;
   if (const ByteView response = stun_.answer_request(datagram, flow.remote, now);
       !response.empty()) {
@@ -72,7 +72,7 @@ void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now
     flow.channel = envelope->channel;
     datagram = envelope->datagram;
   }
-  const Input input{flow, datagram, now - queue_delay, now};
+  const Input input{flow, datagram, now - queue_delay, now, std::min(receive_time, now)};
   if (const std::optional<HopRequest> request = decode_hop_request(datagram)) {
     std::visit([&](const auto& each) { handle_request(each, input); }, *request);
     return;

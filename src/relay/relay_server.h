@@ -57,7 +57,10 @@ class RelayServer final : private Downlink::Output {
 
   /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. The age of
   /// a proof, of media and of an answer counts from then, since the relay may have been paused.
-  void handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now, Duration queue_delay = {});
+  /// `receive_time` is the earliest time at which `datagram` is known to have been here, such as
+  /// the kernel's timestamp. Flow reports measure the speaker's uplink up to it.
+  void handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now, Duration queue_delay = {},
+                       TimePoint receive_time = kNever);
   /// Returns the next datagram to send. Its payload is valid until the next call of any method.
   [[nodiscard]] std::optional<RelayOutput> poll_datagram(TimePoint now);
   [[nodiscard]] bool has_output() const { return !send_queue_.is_empty(); }
@@ -74,6 +77,7 @@ class RelayServer final : private Downlink::Output {
     ByteView datagram;
     TimePoint arrival_time;  ///< The earliest possible.
     TimePoint now;
+    TimePoint receive_time = now;  ///< The latest possible arrival.
   };
 
   /// Returns the forwarding key of `serial` if that unrevoked member sent `datagram`, else null.

@@ -431,6 +431,17 @@ TEST_F(HopTest, ARevocationEndsTheSpeakersFlows) {
   EXPECT_THAT(exchange_datagram(alice_.address, seal_short_packet(make_voice(), id)), IsEmpty());
 }
 
+TEST_F(HopTest, ReportsTheReceiveTimeAndNeitherItsBoundNorTheProcessingTime) {
+  flow_.fields.requests_report = true;
+  const Bytes packet = seal_long_packet({}, alice_);
+  const TimePoint receive_time = now_ + 10ms;
+  now_ += 40ms;
+  relay_.handle_datagram({alice_.address, local_address_}, packet, now_, 40ms, receive_time);
+  const Bytes report = poll_datagrams().back().payload;
+  EXPECT_EQ(open_flow_report(report, alice_.keys.forwarding_key, now_).value().arrival,
+            make_hop_time(receive_time));
+}
+
 TEST_F(HopTest, ReportsTransitTimesAndTheListenersStatus) {
   report_.status = {.level = 0.5, .queue_delay = 7ms, .base_delay = 21ms, .is_congested = true};
   confirm_links();

@@ -224,12 +224,17 @@ void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
     if (!answer) continue;
     if (answer->send_time == pair_.send_time) {
       if (!is_trailing) pair_.leading_report_time = arrival_time;
-      if (is_trailing && pair_.leading_report_time)
-        transmission_.add_sample(arrival_time - *pair_.leading_report_time, now);
+      if (is_trailing && pair_.leading_report_time) {
+        // One delayed report does not make a link thin.
+        const Duration spacing = arrival_time - *pair_.leading_report_time;
+        const std::optional<Duration> previous = std::exchange(pair_spacing_, spacing);
+        transmission_.add_sample(std::min(spacing, previous.value_or(spacing)), now);
+      }
     }
     if (!is_trailing) {
       links_.get_monitor(link_).handle_flow_report(relay, report, /*has_voice=*/true,
-                                                   answer->sent_count, answer->received_count, now);
+                                                   answer->sent_count, answer->received_count,
+                                                   arrival_time);
     }
   }
 }

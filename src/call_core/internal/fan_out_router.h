@@ -104,6 +104,7 @@ class FanOutRouter final : public FlowObserver {
   TimePoint report_time_ = kDistantPast;  ///< Of the last report for a listener.
   RecentMinimum transmission_;  ///< For how long the requests of one flush occupy the link.
   ProbePair pair_;
+  std::optional<Duration> pair_spacing_;  ///< Between the reports of the last answered pair.
   TimePoint probe_time_ = kDistantPast;
 };
 
