@@ -111,8 +111,8 @@ bool RtpReceiver::may_take_over(const RtpSource& source, TimePoint now) const {
   if (source.get_overlap() == Duration{}) {
     return buffer_.is_exhausted(now);
   }
-  return buffer_.is_idle() &&
-         now - current_packet_time_ >= std::min(source.get_overlap(), kMaxTakeoverDelay);
+  return buffer_.is_idle() && source.get_packet_time() - current_packet_time_ >=
+                                  std::min(source.get_overlap(), kMaxTakeoverDelay);
 }
 
 void RtpReceiver::change_source(SourceId id, TimePoint now) {

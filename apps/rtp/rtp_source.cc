@@ -26,14 +26,16 @@ constexpr std::size_t kMaxBitsPerSample = 12;
 constexpr unsigned kFrameCountBitCount = 2;
 /// A source that has sent for longer beside the one that plays is not its successor.
 constexpr Duration kMaxHandoverOverlap = milliseconds(100);
-/// A source that pauses for longer starts anew beside the one that plays.
-constexpr Duration kMaxOverlapPause = std::chrono::seconds(1);
+/// After a longer pause, a source that is no successor starts anew.
+constexpr Duration kMaxPause = std::chrono::seconds(1);
 
 }  // namespace
 
+bool RtpSource::is_successor() const { return is_proven_ && overlap_ < kMaxHandoverOverlap; }
+
 bool RtpSource::check_packet(bool is_opus, TimePoint now) {
-  if (now - std::exchange(packet_time_, now) > kMaxOverlapPause) {
-    overlap_ = {};
+  if (now - std::exchange(packet_time_, now) > kMaxPause && !is_successor()) {
+    (void)take_packets();
   }
   malformed_packets_ <<= 1;
   malformed_packets_[0] = !is_opus;
@@ -46,10 +48,9 @@ std::size_t RtpSource::hold_packet(OpusRtpPacket packet) {
   packets_.push_back(std::move(packet));
   is_proven_ = is_proven_ || (!has_malformed_packet() && ends_with_opus_run());
   // Packets that have waited for a proof, or beside another source, would stay as delay.
-  const bool keeps_all = is_proven_ && overlap_ < kMaxHandoverOverlap;
   std::size_t dropped_count = 0;
   for (; queued_count_ > RtpJitterBuffer::kMaxQueuedCount ||
-         (!keeps_all && packets_.size() > kMaxUnprovenPacketCount);
+         (!is_successor() && packets_.size() > kMaxUnprovenPacketCount);
        ++dropped_count) {
     queued_count_ -= packets_.front().sample_count;
     packets_.pop_front();

@@ -34,6 +34,8 @@ class RtpSource {
   [[nodiscard]] Duration get_overlap() const { return overlap_; }
 
  private:
+  /// Returns whether the source only waits for the end of the one that plays.
+  [[nodiscard]] bool is_successor() const;
   [[nodiscard]] bool ends_with_opus_run() const;
 
   std::bitset<16> malformed_packets_;  ///< Bit 0 is the newest packet.
