@@ -150,6 +150,9 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
 bool AudioEngine::mix_calls(const PlaybackBlock& block, std::span<float> output) {
   const std::scoped_lock lock(mutex_);
   mixer_.mix_samples(block.timing, output);
+  while (const std::optional<AudioMixer::Report> report = mixer_.take_report()) {
+    callbacks_.handle_report(*report);
+  }
   return !mixer_.is_idle();
 }
 

@@ -33,6 +33,7 @@ class AudioEngine {
     /// Reports that a device failed and will be opened again.
     std::function<void(const Error& error)> handle_device_loss;
     std::function<void(const std::string& message)> handle_warning;
+    std::function<void(const AudioMixer::Report& report)> handle_report;
   };
 
   AudioEngine(AudioChannel<AudioSource> source, AudioChannel<AudioSink> sink, Callbacks callbacks);

@@ -11,6 +11,7 @@
 #include "audio/opus_codec.h"
 #include "daemon/bridge_socket.h"
 #include "platform/control/protocol.h"
+#include "platform/driver/endpoint_driver.h"
 #include "platform/io/clock.h"
 #include "platform/state/file_io.h"
 
@@ -828,6 +829,17 @@ void Conversation::send_frame(ByteView payload, FrameOptions options) {
     }
   }
   update_bitrate();
+}
+
+void Conversation::handle_playout_report(const PlayoutReport& report) {
+  if (!has_call(report.call)) {
+    return;  // The conversation that has the call reports on it.
+  }
+  EndpointDriver::get_driver(context_.endpoint)
+      .get_core()
+      .update_core([&](EndpointCore& core, TimePoint /*now*/) {
+        core.report_playout(report.call, report.speaker, report.margin, report.late_frame_count);
+      });
 }
 
 void Conversation::handle_input_end() {

@@ -110,6 +110,7 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;
+  void handle_playout_report(const PlayoutReport& report) override;
   void handle_input_end() override;
   void handle_media_warning(const std::string& message) override;
   void handle_media_error(const Error& error) override;

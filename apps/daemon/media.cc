@@ -29,7 +29,8 @@ class AudioMedia final : public Media {
                 {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
                  .handle_error = std::bind_front(&AudioMedia::post_error, this),
                  .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this),
-                 .handle_warning = std::bind_front(&AudioMedia::post_warning, this)}) {}
+                 .handle_warning = std::bind_front(&AudioMedia::post_warning, this),
+ .handle_report = std::bind_front(&AudioMedia::post_report, this)}) {}
 
   void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) override {
     loop_ = &loop;
@@ -77,6 +78,13 @@ class AudioMedia final : public Media {
       if (frame.is_last) {
         target.handle_input_end();
       }
+    });
+  }
+
+  void post_report(const AudioMixer::Report& report) {
+    post_to_observer([report](MediaObserver& target) {
+      target.handle_playout_report(
+          {report.source.call, report.source.name, report.margin, report.late_frame_count});
     });
   }
 

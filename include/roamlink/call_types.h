@@ -83,7 +83,8 @@ struct CallStats {
   /// Copies sent in addition to each frame's first.
   std::uint64_t redundant_copy_count = 0;
   std::uint64_t delivered_frame_count = 0;
-  /// Frames of the peer that were skipped: lost, late, or not taken before their deadline.
+  /// Frames of the peer that were skipped: lost, late, or not taken before their deadline. A frame
+  /// that the audio library cannot start in time counts here, as a late copy and as delivered.
   std::uint64_t missed_frame_count = 0;
   /// Copies that were dropped because their deadline had passed.
   std::uint64_t late_copy_count = 0;

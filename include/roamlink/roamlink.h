@@ -234,6 +234,10 @@ roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call);
 roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call);
 /* Ends a call with the reason "unsupported_format" at both ends. Declines a group call. */
 roamlink_status roamlink_reject_call_format(roamlink_endpoint* endpoint, uint64_t call);
+/* Only for the audio library of the same release, whose internal object `playout` then takes the
+ * call's frames, or ceases to. */
+roamlink_status roamlink_set_call_playout(roamlink_endpoint* endpoint, uint64_t call, void* playout,
+                                          bool is_attached);
 
 /* Group calls. The functions of calls take them too. See roamlink/group_call.h. */
 

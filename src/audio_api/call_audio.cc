@@ -3,17 +3,16 @@
 #include <samplerate.h>
 
 #include <algorithm>
-#include <array>
 #include <string>
-#include <system_error>
+#include <thread>
+#include <utility>
 
-#include "audio/frame_format.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
 
 using std::chrono::milliseconds;
-using std::chrono::steady_clock;
 
 constexpr std::uint32_t kMinSampleRate = 8'000;
 constexpr std::uint32_t kMaxSampleRate = 192'000;
@@ -22,8 +21,8 @@ constexpr Duration kMaxLiveBlockDuration = milliseconds(100);
 /// The longest bursts of blocks. A lag of the capture counts against the deadline, so a pause of
 /// the input must not pass for one.
 constexpr Duration kMaxCaptureLag = milliseconds(70);
-/// The time within which a call's thread notices its removal.
-constexpr Duration kReceiveTimeout = milliseconds(100);
+
+void sleep_until(TimePoint time) { std::this_thread::sleep_for(time - read_clock()); }
 
 }  // namespace
 
@@ -37,40 +36,28 @@ Result<std::unique_ptr<CallAudio>> CallAudio::create(const AudioOptions& options
 }
 
 CallAudio::CallAudio(std::uint32_t sample_rate)
-    : sample_rate_(sample_rate), playback_(sample_rate) {}
+    : SessionPlayout(sample_rate), sample_rate_(sample_rate) {}
 
 CallAudio::~CallAudio() {
-  for (auto& [id, added] : calls_) {
-    added->is_receiving = false;
-  }
-  for (auto& [id, added] : calls_) {
-    added->receiver.join();
+  std::unique_lock lock(calls_mutex_);
+  const std::map<CallId, AddedCall> calls = std::exchange(calls_, {});
+  lock.unlock();
+  // Also for a closed call, whose `handle_closure` may still be running.
+  for (const auto& [id, added] : calls) {
+    added.call->detach_playout(*this);
   }
 }
 
 Result<void> CallAudio::add_call(CallId id, std::unique_ptr<AudioCall> call,
                                  AudioCallOptions options) {
-  const std::scoped_lock lock(membership_mutex_, calls_mutex_);
-  std::erase_if(calls_, [](const auto& entry) {
-    const bool has_ended = !entry.second->is_receiving;
-    if (has_ended) {
-      entry.second->receiver.join();
-    }
-    return has_ended;
-  });
-  const auto [entry, is_new] = calls_.try_emplace(id, std::make_shared<AddedCall>());
-  AddedCall& added = *entry->second;
-  added.is_listen_only = options.is_listen_only;
-  if (!is_new) {
-    return {};
-  }
-  added.call = std::move(call);
-  try {
-    added.receiver = std::thread([this, id, &added] { receive_frames(id, added); });
-  } catch (const std::system_error& error) {
-    calls_.erase(entry);
-    return make_error(ErrorCode::kLimitExceeded,
-                      "cannot start the thread of a call: " + error.code().message());
+  const std::scoped_lock membership_lock(membership_mutex_);
+  std::unique_lock calls_lock(calls_mutex_);
+  std::erase_if(calls_, [](const auto& entry) { return !entry.second.is_open; });
+  const auto [entry, is_new] = calls_.try_emplace(id, AddedCall{std::move(call)});
+  entry->second.is_listen_only = options.is_listen_only;
+  calls_lock.unlock();
+  if (is_new && !entry->second.call->attach_playout(*this)) {
+    handle_closure(id);
   }
   return {};
 }
@@ -81,43 +68,42 @@ void CallAudio::remove_call(CallId id) {
   const auto entry = calls_.extract(id);
   calls_lock.unlock();
   if (entry) {
-    entry.mapped()->is_receiving = false;
-    entry.mapped()->receiver.join();
+    entry.mapped().call->detach_playout(*this);
   }
-  const std::scoped_lock playback_lock(playback_mutex_);
-  playback_.get_mixer().remove_call(id);
+  discard_call(id);
 }
 
-void CallAudio::receive_frames(CallId id, AddedCall& added) {
-  std::map<std::string, FrameFormatChecker> formats;
-  while (added.is_receiving) {
-    std::optional<Frame> frame = added.call->receive_frame(kReceiveTimeout);
-    const TimePoint now = steady_clock::now();
-    if (!frame) {
-      if (!added.call->get_target_bitrate()) {
-        added.is_receiving = false;
-      }
-    } else if (FrameFormatChecker& format = formats[frame->speaker];
-               format.check_frame(frame->payload)) {
-      const AudioMixer::Source source(frame->speaker, id);
-      const Duration deadline = frame->deadline;
-      const std::scoped_lock lock(playback_mutex_);
-      playback_.get_mixer().add_frame(source, deadline, to_encoded_frame(std::move(*frame), now));
-    } else if (format.get_foreign_format() && frame->speaker.empty()) {
-      added.call->reject_format();  // A group goes on without that member's frames.
-    }
+void CallAudio::handle_closure(CallId call) {
+  SessionPlayout::handle_closure(call);
+  const std::scoped_lock lock(calls_mutex_);
+  if (const auto entry = calls_.find(call); entry != calls_.end()) {
+    entry->second.is_open = false;
   }
 }
 
 void CallAudio::write_samples(std::span<const std::int16_t> samples) {
-  const std::scoped_lock lock(capture_mutex_);
-  const bool is_recording = to_duration(samples.size(), sample_rate_) > kMaxLiveBlockDuration;
-  const std::size_t block_size =
-      is_recording ? kFrameSampleCount * sample_rate_ / kSampleRate : samples.size();
+  if (to_duration(samples.size(), sample_rate_) > kMaxLiveBlockDuration) {
+    write_recording(samples);
+  } else if (!samples.empty()) {
+    const std::scoped_lock lock(capture_mutex_);
+    capture_block(samples, /*is_live=*/true);
+    send_frames(/*ends_talkspurt=*/false);
+  }
+}
+
+void CallAudio::write_recording(std::span<const std::int16_t> samples) {
+  const std::scoped_lock recording_lock(recording_mutex_);
+  const std::size_t block_size = kFrameSampleCount * sample_rate_ / kSampleRate;
   while (!samples.empty()) {
     const auto block = samples.first(std::min(block_size, samples.size()));
     samples = samples.subspan(block.size());
-    capture_block(block, /*is_live=*/!is_recording);
+    std::unique_lock lock(capture_mutex_);
+    if (const auto start_time = talkspurt_ ? talkspurt_->clock.get_end_time() : std::nullopt) {
+      lock.unlock();
+      sleep_until(*start_time + to_duration(block.size(), sample_rate_));
+      lock.lock();
+    }
+    capture_block(block, /*is_live=*/true);
     send_frames(/*ends_talkspurt=*/false);
   }
 }
@@ -141,7 +127,7 @@ void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_liv
         Talkspurt{Resampler(sample_rate_, kSampleRate), SampleClock(kMaxCaptureLag)});
   }
   const Duration duration = to_duration(samples.size(), sample_rate_);
-  TimePoint latest_start_time = steady_clock::now() - duration;
+  TimePoint latest_start_time = read_clock() - duration;
   if (const std::optional<TimePoint> end_time = talkspurt_->clock.get_end_time();
       end_time && !is_live) {
     latest_start_time = std::max(latest_start_time, *end_time);
@@ -156,41 +142,27 @@ void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_liv
 
 void CallAudio::send_frames(bool ends_talkspurt) {
   for (FrameAssembler& assembler = talkspurt_->assembler; assembler.has_frame();) {
-    std::this_thread::sleep_until(assembler.get_frame_end_time());
-    std::vector<std::shared_ptr<AddedCall>> listeners;
+    sleep_until(assembler.get_frame_end_time());
+    std::vector<std::shared_ptr<AudioCall>> listeners;
     {
       const std::scoped_lock lock(calls_mutex_);
       for (const auto& [id, added] : calls_) {
-        if (added->is_receiving && !added->is_listen_only) {
-          listeners.push_back(added);
+        if (added.is_open && !added.is_listen_only) {
+          listeners.push_back(added.call);
         }
       }
     }
     SharedBitrate bitrate;
     for (const auto& listener : listeners) {
-      bitrate.add_target(listener->call->get_target_bitrate().value_or(0));
+      bitrate.add_target(listener->get_target_bitrate().value_or(0));
     }
     const FrameAssembler::Packet packet = assembler.take_frame(bitrate.get_value());
     for (const auto& listener : listeners) {
-      listener->call->send_frame(packet.payload,
+      listener->send_frame(packet.payload,
                                  {.ends_talkspurt = ends_talkspurt && !assembler.has_frame(),
-                                  .age = steady_clock::now() - packet.end_time});
+                                  .age = read_clock() - packet.end_time});
     }
   }
-}
-
-void CallAudio::read_samples(std::span<std::int16_t> samples) {
-  const std::scoped_lock lock(playback_mutex_);
-  playback_.read_samples(samples, steady_clock::now());
-}
-
-std::vector<AudioSpeaker> CallAudio::list_speakers() {
-  const std::scoped_lock lock(playback_mutex_);
-  std::vector<AudioSpeaker> speakers;
-  for (auto& [name, call] : playback_.get_mixer().list_sources()) {
-    speakers.push_back({call, std::move(name)});
-  }
-  return speakers;
 }
 
 }  // namespace roamlink

@@ -1,18 +1,16 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
-#include <thread>
 #include <vector>
 
 #include "audio/frame_assembler.h"
-#include "audio/playback_stream.h"
 #include "audio/resampler.h"
 #include "audio/sample_clock.h"
+#include "audio_api/session_playout.h"
 #include "roamlink/audio_types.h"
 
 namespace roamlink {
@@ -22,17 +20,18 @@ class AudioCall {
  public:
   virtual ~AudioCall() = default;
   virtual void send_frame(ByteView payload, const FrameOptions& options) = 0;
-  [[nodiscard]] virtual std::optional<Frame> receive_frame(Duration timeout) = 0;
   /// Returns nothing once the call has ended.
   [[nodiscard]] virtual std::optional<std::uint32_t> get_target_bitrate() = 0;
-  virtual void reject_format() = 0;
+  /// Returns false if the call has ended. See GuardedCore.
+  [[nodiscard]] virtual bool attach_playout(Playout& playout) = 0;
+  virtual void detach_playout(Playout& playout) = 0;
 };
 
 /// The implementation of AudioSession, which documents the methods, and of roamlink_audio_session.
-class CallAudio {
+class CallAudio final : private SessionPlayout {
  public:
   [[nodiscard]] static Result<std::unique_ptr<CallAudio>> create(const AudioOptions& options);
-  ~CallAudio();
+  ~CallAudio() override;
   CallAudio(const CallAudio&) = delete;
   CallAudio& operator=(const CallAudio&) = delete;
 
@@ -40,15 +39,14 @@ class CallAudio {
   void remove_call(CallId id);
   void write_samples(std::span<const std::int16_t> samples);
   void end_talkspurt();
-  void read_samples(std::span<std::int16_t> samples);
-  [[nodiscard]] std::vector<AudioSpeaker> list_speakers();
+  using SessionPlayout::list_speakers;
+  using SessionPlayout::read_samples;
 
  private:
   struct AddedCall {
-    std::unique_ptr<AudioCall> call;
-    std::atomic<bool> is_listen_only = false;
-    std::atomic<bool> is_receiving = true;
-    std::thread receiver;
+    std::shared_ptr<AudioCall> call;
+    bool is_listen_only = false;
+    bool is_open = true;
   };
 
   struct Talkspurt {
@@ -58,8 +56,9 @@ class CallAudio {
   };
 
   explicit CallAudio(std::uint32_t sample_rate);
-  /// Runs on the call's own thread until the call ends or is removed.
-  void receive_frames(CallId id, AddedCall& added);
+  void handle_closure(CallId call) override;
+  /// Sends each block of 20 ms at its time, and holds `capture_mutex_` only meanwhile.
+  void write_recording(std::span<const std::int16_t> samples);
   /// Unless `is_live`, the block follows its predecessor, also into the future.
   /// Precondition: `capture_mutex_` is locked.
   void capture_block(std::span<const std::int16_t> samples, bool is_live);
@@ -69,15 +68,12 @@ class CallAudio {
   const std::uint32_t sample_rate_;
 
   std::mutex membership_mutex_;  ///< Serializes `add_call` and `remove_call`.
-  std::mutex calls_mutex_;       ///< Never held during a wait.
-  /// Changed only with both of these mutexes.
-  std::map<CallId, std::shared_ptr<AddedCall>> calls_;
+  std::mutex calls_mutex_;  ///< Locked under the Endpoint's lock, so never held while using a call.
+  std::map<CallId, AddedCall> calls_;
 
+  std::mutex recording_mutex_;  ///< Serializes recordings.
   std::mutex capture_mutex_;
   std::optional<Talkspurt> talkspurt_;
-
-  std::mutex playback_mutex_;
-  PlaybackStream playback_;
 };
 
 }  // namespace roamlink

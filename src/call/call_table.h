@@ -82,6 +82,7 @@ class CallTable {
   [[nodiscard]] auto get_calls() const {
     return calls_ | std::views::transform([](const auto& call) -> CallState& { return *call; });
   }
+  [[nodiscard]] const std::string& get_peer_name() const { return peer_name_; }
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
   /// Returns whether the peer may still offer a call that this end has closed.
   [[nodiscard]] bool has_unacknowledged_closures() const { return !closures_.empty(); }

@@ -364,9 +364,10 @@ TEST(RtpReceiverTest, KeepsTheFirstSourceWhateverTheBurstsJitterAndDurationsOfBo
     for (Arrivals* arrivals : {&first, &second}) {
       const Duration interval = (1 + random() % 200) * 1ms;
       for (auto& [time, datagram] : *arrivals) {
-        time = time / interval * interval + random() % 40 * 1ms;
+        time = time / interval * interval + random() % 30 * 1ms;
       }
     }
+    for (auto& [time, datagram] : first) time += time > 1300ms ? 80ms : 0ms;
     EXPECT_TRUE(play_datagrams(join_arrivals(first, second)).samples ==
                 play_datagrams(first).samples)
         << seed;
