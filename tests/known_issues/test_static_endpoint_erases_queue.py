@@ -1,0 +1,21 @@
+"""An Endpoint that is closed during `exit`, as a global one is, erases all stored transfers.
+
+The SQL statements of `store_tables.cc` are static strings, which `exit` destroys first.
+"""
+
+import pytest
+from clients_support import compile_program
+
+
+@pytest.mark.parametrize(
+    "mode", [pytest.param("destructor", marks=pytest.mark.xfail(reason="clients10-2")), "close"]
+)
+def test_synced_files_stay_queued(alice, bob, tmp_path, mode):
+    program = compile_program("static_endpoint", tmp_path)
+    bob.start_up().terminate()
+    names = ["first.jpg", "second.jpg"]
+    for name, run_mode in zip(names, ["close", mode], strict=True):
+        (tmp_path / name).write_bytes(b"photo")
+        alice.start_application(program, run_mode, tmp_path / name).wait_for_success()
+
+    assert [transfer["name"] for transfer in alice.get_status()["transfers"]] == names
