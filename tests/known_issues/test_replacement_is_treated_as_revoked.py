@@ -1,0 +1,98 @@
+"""The valid replacement of a lost phone is reported as revoked, or is revoked."""
+
+import shutil
+import time
+
+import pytest
+from operator_support import (
+    can_call,
+    create_pool,
+    format_server_option,
+    has_event,
+    poll_until,
+    wait_for_result,
+)
+
+
+def start_connected_phones(lab):
+    """Return the operator, the servers, and alice and bob after a call between them."""
+    operator, servers = create_pool(lab)
+    operator.check_command("fleet", "enroll", "alice", "bob")
+    alice = operator.deploy_phone("alice", lte=lab.add_lte())
+    bob = operator.deploy_phone("bob")
+    alice.start()
+    bob.start()
+    assert can_call(alice, "bob")
+    return operator, servers, alice, bob
+
+
+def replace_bob(operator):
+    operator.check_command("fleet", "enroll", "--replace", "bob")
+    replacement = operator.deploy_phone("bob", "replacement")
+    replacement.start()
+    return replacement
+
+
+@pytest.mark.parametrize(
+    "has_connection", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-3"))]
+)
+def test_file_that_is_sent_after_the_replacement_arrives(lab, tmp_path, has_connection):
+    operator, _, alice, bob = start_connected_phones(lab)
+    bob.wifi.fail()
+    if not has_connection:
+        alice.process.terminate()
+        alice.start()
+    alice.lte.fail()
+    replacement = replace_bob(operator)
+    path = tmp_path / "map.bin"
+    path.write_bytes(bytes(100_000))
+    send = alice.start_command("send", "bob", path)
+    time.sleep(2)
+    alice.lte.restore()
+    result = wait_for_result(send)
+    assert poll_until((replacement.receive_directory / path.name).exists, 10), result.stderr
+
+
+@pytest.mark.parametrize(
+    "is_replaced", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-4"))]
+)
+def test_call_connects_when_the_first_link_comes_up(lab, is_replaced):
+    operator, _, alice, bob = start_connected_phones(lab)
+    if is_replaced:
+        bob.process.terminate()
+        replace_bob(operator)
+    time.sleep(2)  # Alice downloads the map.
+    alice.process.terminate()
+    alice.lte.fail()
+    alice.start(wait_for="ready")
+    call = alice.start_command("call", "bob", "--silent", "--duration=1")
+    time.sleep(4)
+    alice.lte.restore()
+    result = wait_for_result(call)
+    assert has_event(result, "call_connected"), result.stderr
+
+
+@pytest.mark.parametrize(
+    "repeats_revocation", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-2"))]
+)
+def test_replacement_survives_a_rebuild_from_an_outdated_backup(lab, repeats_revocation):
+    """docs/registry.md says to "revoke the phones that were lost since again"."""
+    operator, servers, alice, bob = start_connected_phones(lab)
+    operator.create_backup()
+    bob.process.kill()
+    replacement = replace_bob(operator)
+    for server in servers:
+        server.process.kill()
+    operator.restore_backup()
+    new_servers = [operator.create_server(f"n{index}") for index in range(3)]
+    operator.check_command("pool", "add", "--no-wait", *map(format_server_option, new_servers))
+    for server in new_servers:
+        operator.deploy_server(server)
+    operator.check_command("pool", "remove", "--lost", *(server.name for server in servers))
+    if repeats_revocation:
+        operator.run_command("fleet", "revoke", "bob")
+    for phone in (alice, replacement):
+        phone.process.terminate()
+        shutil.copy(operator.fleet_directory / "pool-map", phone.state_directory)
+        phone.start(wait_for="ready")
+    assert poll_until(lambda: can_call(alice, "bob"), timeout_s=5)
