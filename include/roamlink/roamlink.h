@@ -167,6 +167,9 @@ typedef struct roamlink_frame {
   char speaker[ROAMLINK_MAX_NAME_SIZE + 1]; /* The sender in a group call, else empty. */
   int64_t deadline_us; /* The call's deadline, which either end may have changed. */
   bool ends_talkspurt; /* A pause follows, which is no loss. */
+  /* When `age_us` was measured, on CLOCK_MONOTONIC. A language runtime that may pause the thread
+   * before the call returns must add the time since then, and check the deadline again. */
+  int64_t receive_time_us;
 } roamlink_frame;
 
 typedef struct roamlink_call_stats {

@@ -146,9 +146,12 @@ roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t cal
       std::ranges::fill(output.speaker, '\0');
       received->speaker.copy(std::data(output.speaker), ROAMLINK_MAX_NAME_SIZE);
     }
-    if (output.struct_size >= sizeof(output)) {
+    if (output.struct_size >= offsetof(roamlink_frame, receive_time_us)) {
       output.deadline_us = to_microseconds(received->deadline);
       output.ends_talkspurt = received->ends_talkspurt;
+    }
+    if (output.struct_size >= sizeof(output)) {
+      output.receive_time_us = to_microseconds(std::chrono::steady_clock::now().time_since_epoch());
     }
     return ROAMLINK_OK;
   });

@@ -1,4 +1,4 @@
-"""A thread that waits for a frame takes one while its runtime is paused, and returns it late.
+"""A thread that waits for a frame must not return one that a pause of its runtime has made late.
 
 The native wait continues during a garbage collection of the JVM, and while another Python thread
 holds the GIL. The control takes the frames after `FrameReady` instead, with the same pauses.
@@ -61,9 +61,7 @@ LISTENER_COMMANDS = {
 
 
 @pytest.mark.parametrize("binding", LISTENER_COMMANDS)
-@pytest.mark.parametrize(
-    "mode", [pytest.param("wait", marks=pytest.mark.xfail(reason="clients10-1")), "poll"]
-)
+@pytest.mark.parametrize("mode", ["wait", "poll"])
 def test_pauses_of_the_runtime_deliver_no_late_frames(alice, bob, binding, mode):
     listener = bob.start_application(*LISTENER_COMMANDS[binding], mode)
     listener.wait_for_event("registered", timeout_s=60)

@@ -21,14 +21,15 @@ public final class Frame extends Value {
   /** The sender in a group call, else null. */
   public final @Nullable String speaker;
 
-  Frame(long sequence, long ageUs, long deadlineUs, int size, boolean isFallback,
+  /** {@code submitTimeUs} is on the clock of {@link System#nanoTime}. */
+  Frame(long sequence, long submitTimeUs, long deadlineUs, int size, boolean isFallback,
       boolean endsTalkspurt, String speaker) {
     this.sequence = sequence;
-    this.age = Conversion.toDuration(ageUs);
     this.deadline = Conversion.toDuration(deadlineUs);
     this.size = size;
     this.isFallback = isFallback;
     this.endsTalkspurt = endsTalkspurt;
     this.speaker = speaker;
+    this.age = Conversion.toDuration(System.nanoTime() / 1000 - submitTimeUs);
   }
 }
