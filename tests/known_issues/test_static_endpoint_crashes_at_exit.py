@@ -1,15 +1,13 @@
-"""A global object that uses its Endpoint during `exit` crashes in freed thread-local objects.
+"""A global object may use its Endpoint during `exit`.
 
-`exit` destroys the main thread's cipher contexts and path snapshots before any global.
+`exit` destroys the main thread's thread-local objects before any global.
 """
 
 import pytest
 from clients_support import compile_program
 
 
-@pytest.mark.parametrize(
-    "mode", [pytest.param("exit", marks=pytest.mark.xfail(reason="clients10-3")), "destroy"]
-)
+@pytest.mark.parametrize("mode", ["exit", "destroy"])
 def test_program_hangs_up_and_exits(alice, bob, tmp_path, mode):
     program = compile_program("static_call", tmp_path)
     callee = bob.start_up()
