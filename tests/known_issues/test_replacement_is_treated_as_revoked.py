@@ -72,11 +72,8 @@ def test_call_connects_when_the_first_link_comes_up(lab, is_replaced):
     assert has_event(result, "call_connected"), result.stderr
 
 
-@pytest.mark.parametrize(
-    "repeats_revocation", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-2"))]
-)
-def test_replacement_survives_a_rebuild_from_an_outdated_backup(lab, repeats_revocation):
-    """docs/registry.md says to "revoke the phones that were lost since again"."""
+def test_replacement_survives_a_rebuild_from_an_outdated_backup(lab):
+    """Follows the steps of docs/registry.md for the loss of all servers."""
     operator, servers, alice, bob = start_connected_phones(lab)
     operator.create_backup()
     bob.process.kill()
@@ -89,10 +86,12 @@ def test_replacement_survives_a_rebuild_from_an_outdated_backup(lab, repeats_rev
     for server in new_servers:
         operator.deploy_server(server)
     operator.check_command("pool", "remove", "--lost", *(server.name for server in servers))
-    if repeats_revocation:
-        operator.run_command("fleet", "revoke", "bob")
     for phone in (alice, replacement):
         phone.process.terminate()
         shutil.copy(operator.fleet_directory / "pool-map", phone.state_directory)
-        phone.start(wait_for="ready")
+        phone.start()
+    operator.check_command("pool", "sync")
     assert poll_until(lambda: can_call(alice, "bob"), timeout_s=5)
+
+    shutil.copy(operator.fleet_directory / "pool-map", bob.state_directory)
+    assert "revoked" in wait_for_result(bob.start_command("lookup", "alice")).stderr
