@@ -83,6 +83,40 @@ def test_safety_check_cannot_have_a_ceiling(run_gate, write_simulator, check):
     assert "cannot have a ceiling" in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("check", "set_name", "max_value", "expected_status"),
+    [
+        ("slow_resume", "original", 1, 0),
+        ("slow_resume", "original", 0, 1),
+        ("slow_resume", "all", 3, 1),
+        ("stray_media", "original", 1, 1),
+        ("late_frame", "original", 1, 1),
+    ],
+)
+def test_known_row_excuses_only_itself_up_to_its_bound(
+    run_gate, write_simulator, tmp_path, check, set_name, max_value, expected_status
+):
+    (tmp_path / "known_failures.toml").write_text(
+        f"rows = [{{ issue = 'bug-1', range_name = 'small', set_name = '{set_name}', "
+        f"label = '{check}', max_value = {max_value} }}]"
+    )
+    result = run_gate(write_simulator(check), RANGES, "--original-seeds")
+    assert result.returncode == expected_status
+    assert ("XFAIL" in result.stdout) == (expected_status == 0)
+
+
+@pytest.mark.parametrize(
+    ("check", "seeds", "expected_status"),
+    [("late_frame", [2, 4, 6], 0), ("late_frame", [1, 2, 4], 1), ("stray_media", [2, 4, 6], 1)],
+)
+def test_known_late_seed_excuses_no_other_seed_or_check(
+    run_gate, write_simulator, tmp_path, check, seeds, expected_status
+):
+    entries = (f"{{ issue = 'bug-1', range_name = 'small', seed = {seed} }}" for seed in seeds)
+    (tmp_path / "known_failures.toml").write_text(f"late_seeds = [{', '.join(entries)}]")
+    assert run_gate(write_simulator(check), RANGES).returncode == expected_status
+
+
 @pytest.mark.parametrize("script", ["#!/bin/bash\nkill -KILL $$", "#!/bin/bash\nexit 0"])
 def test_run_without_a_summary_fails(run_gate, write_simulator, script):
     result = run_gate(write_simulator(script=script), RANGES)
