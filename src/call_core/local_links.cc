@@ -54,6 +54,14 @@ LinkFeedback LocalLinks::get_feedback(LinkId id) const {
   return implementation_->get_monitor(id).get_feedback(implementation_->get_advance_time());
 }
 
+Duration LocalLinks::get_max_backlog() const {
+  Duration backlog{};
+  for (const call_core::LinkSnapshot& link : implementation_->get_snapshots()) {
+    if (!find_link(link.id)->is_silent()) backlog = std::max(backlog, link.backlog);
+  }
+  return backlog;
+}
+
 const CandidateSet& LocalLinks::get_candidate_set() const {
   return implementation_->candidates.get_set();
 }

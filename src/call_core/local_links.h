@@ -70,6 +70,8 @@ class LocalLinks {
   [[nodiscard]] const LocalLink* find_link(LinkId id) const;
   /// Precondition: the link exists.
   [[nodiscard]] LinkFeedback get_feedback(LinkId id) const;
+  /// Returns the longest queue that round trips have recently met on a link that is not silent.
+  [[nodiscard]] Duration get_max_backlog() const;
 
   // Candidates and the pool, as of the last `advance`.
 

@@ -104,8 +104,9 @@ float Connection::get_share(TimePoint now) const {
   return channel_ ? channel_->get_share(now) : kMinimumBitrateShare;
 }
 
-void Connection::set_retained(bool is_retained) {
+void Connection::set_retained(bool is_retained, bool is_retry) {
   is_retained_ = is_retained;
+  is_transfer_retry_ = is_retry;
   if (channel_) channel_->set_has_transfers(is_retained);
   if (gate_ && !is_retained) gate_->handle_release();
 }
@@ -155,8 +156,9 @@ void Connection::handle_reset(CloseReason reason, TimePoint now) {
 void Connection::start_handshake(TimePoint now) {
   const ConnectionId local_id = context_.table.generate_id();
   context_.table.add_id(local_id, *this);
-  initiator_ =
-      std::make_unique<HandshakeInitiator>(context_.paths, context_.keys, peer_, local_id, now);
+  initiator_ = std::make_unique<HandshakeInitiator>(
+      context_.paths, context_.keys, context_.pacer, peer_, local_id, [this] { request_advance(); },
+      now);
   connect_time_ = now;
   is_peer_revoked_ = is_peer_unregistered_ = has_version_1_record_ = is_pool_impaired_ = false;
   if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
@@ -171,6 +173,18 @@ void Connection::add_address(const SocketAddress& address, std::optional<LinkId>
                              TimePoint now) {
   if (initiator_) initiator_->add_address(address, link, now);
   if (channel_) channel_->add_hint(address, link);
+}
+
+void Connection::record_peer_binding(std::optional<ServerId> relay, TimePoint now) {
+  peer_binding_time_ = now;
+  if (!initiator_) return;
+  initiator_->record_presence(now);
+  if (relay) initiator_->prefer_relay(*relay);
+}
+
+void Connection::record_local_route(const Route& route, TimePoint now) {
+  if (initiator_) initiator_->record_presence(now);
+  add_address(route.remote, route.link, now);
 }
 
 void Connection::handle_certificate(const Certificate& certificate, TimePoint now) {
@@ -192,6 +206,8 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
     channel_->set_peer_candidates(std::move(*set), now);
     return;
   }
+  // A search spares the addresses at which an offline peer was, while its relays would reach it.
+  if (initiator_ && initiator_->is_searching() && !is_pool_impaired_) return;
   // The record may be from another start of the peer, so its addresses are only hints.
   for (const LinkCandidates& link : set->links) {
     for (const SocketAddress& address : link.reflexive_addresses) {
@@ -346,7 +362,20 @@ TimePoint Connection::await_keepalive(TimePoint now) {
   return std::max(start_time, binding_query_time_) + kBindingQueryInterval;
 }
 
+HandshakeInitiator::Demand Connection::get_handshake_demand() const {
+  using enum HandshakeInitiator::Demand;
+  HandshakeInitiator::Demand demand = is_retained_ && !is_transfer_retry_ ? kTransfer : kRetry;
+  for (const CallState& call : calls_.get_calls()) {
+    if (call.member && call.member->is_retry) continue;
+    const bool is_emergency = call.entry.options.priority == CallPriority::kEmergency;
+    demand = std::min(demand, is_emergency ? kEmergencyCall : kCall);
+  }
+  return demand;
+}
+
 TimePoint Connection::advance_handshake(TimePoint now) {
+  // The wait for the pacer says nothing about the peer.
+  connect_time_ = initiator_->get_start_time().value_or(now);
   // A lookup that is still to come may find the certificate of a replacement.
   const bool is_revoked =
       is_peer_revoked_ || ((is_peer_unregistered_ || !context_.paths.links.has_reached_pool()) &&
@@ -382,9 +411,12 @@ TimePoint Connection::advance_handshake(TimePoint now) {
     drop_keys();
     return now;
   }
-  initiator_->advance(now);
-  return std::min(
-      {failure_time, initiator_->get_next_timeout(), repeat_lookup(connect_time_, now)});
+  // Lookups follow the attempts that the pacer grants, and a search makes only one.
+  const bool skips_lookup =
+      initiator_->is_waiting() || (initiator_->is_searching() && lookup_time_ > connect_time_);
+  const TimePoint lookup_time = skips_lookup ? kNever : repeat_lookup(connect_time_, now);
+  initiator_->advance(get_handshake_demand(), now);
+  return std::min({failure_time, initiator_->get_next_timeout(), lookup_time});
 }
 
 TimePoint Connection::advance_channel(TimePoint now) {

@@ -79,9 +79,9 @@ Result<Connection*> Device::ensure_connection(std::string_view peer) {
       [&] { return connections_.ensure_connection(context_, peer); });
 }
 
-Result<void> Device::retain_peer(std::string_view peer, TimePoint /*now*/) {
+Result<void> Device::retain_peer(std::string_view peer, bool is_retry, TimePoint /*now*/) {
   return ensure_connection(peer).map(
-      [](Connection* connection) { connection->set_retained(true); });
+      [is_retry](Connection* connection) { connection->set_retained(true, is_retry); });
 }
 
 void Device::release_peer(DeviceId peer, TimePoint /*now*/) {
@@ -97,7 +97,7 @@ void Device::handle_certificate(const Certificate& certificate, const std::optio
                                 TimePoint now) {
   update_connection(compute_device_id(certificate.name), [&](Connection& connection) {
     connection.handle_certificate(certificate, now);
-    if (route) connection.add_address(route->remote, route->link, now);
+    if (route) connection.record_local_route(*route, now);
   });
 }
 
@@ -205,6 +205,7 @@ void Device::process_candidate_change(TimePoint now) {
 void Device::advance_connections(TimePoint now) {
   groups_.advance(now);
   connections_.advance(input_clock_.get_time(now), now);
+  pacer_.advance(now);
   if (!peer_version_error_.empty()) {
     // The error quotes the name of its peer, and a channel shows that the peer was upgraded.
     const std::string_view name =
@@ -250,7 +251,7 @@ TimePoint Device::find_earliest_timeout() const {
                    links_.get_next_timeout(), connections_.get_next_timeout(),
                    publisher_.get_next_timeout(), transfers_.get_next_timeout(),
                    gateway_.get_next_timeout(), groups_.get_next_timeout(),
-                   connections_.has_requests() ? kDistantPast : kNever});
+                   pacer_.get_next_timeout(), connections_.has_requests() ? kDistantPast : kNever});
 }
 
 std::optional<Event> Device::poll_event() {

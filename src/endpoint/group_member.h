@@ -55,6 +55,8 @@ class GroupMember {
   /// Enters kDisconnected, if the member has not answered yet, and keeps the call. Returns
   /// `kNever`, or instead a later timeout while the call waits for the member's keepalive.
   [[nodiscard]] TimePoint handle_connect_timeout(TimePoint now);
+  /// Sets `MemberCall::is_retry` of the call, if there is one.
+  void set_is_retry(bool is_retry);
   /// Gives the call the pair's deadline, if either end has changed it.
   void apply_deadline();
   /// Closes the call if it is still open, and enters `state`.
@@ -69,6 +71,9 @@ class GroupMember {
   /// A key that replaces an acknowledged one is used at once: it leaves before the next frame.
   void send_update(const std::shared_ptr<GroupCipher>& cipher, const NameSet* names,
                    const MemberSession& session);
+
+  /// Makes the next update add `name` again.
+  void repeat_name(const std::string& name);
 
   /// Members with the same `rank_seed` refuse and pair the same talkspurts at the same share.
   /// Returns whether the frame is carried.
@@ -86,6 +91,7 @@ class GroupMember {
   /// The state that lasts as long as one call.
   struct Exchange {
     NameSet sent_names;
+    NameSet repeated_names;  ///< They are in `sent_names`, and due again.
     bool awaits_join = false;
     bool awaits_key_acknowledgement = false;
     bool has_sent_list = false;

@@ -88,8 +88,9 @@ class PeerConnector {
   [[nodiscard]] virtual Result<void> validate_peer_name(std::string_view name) const = 0;
   /// Opens a connection to `peer` if none exists, and counts as a session on it until
   /// `release_peer` or until the connection closes. Idempotent. The outcome is reported by
-  /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed.
-  virtual Result<void> retain_peer(std::string_view peer, TimePoint now) = 0;
+  /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed. With
+  /// `is_retry`, the peer has stopped answering, and is searched for rarely.
+  virtual Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) = 0;
   virtual void release_peer(DeviceId peer, TimePoint now) = 0;
 };
 

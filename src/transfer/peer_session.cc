@@ -28,6 +28,7 @@ PeerSession::PeerSession(TransferContext& context, TransferTable& table, PeerCon
 void PeerSession::reset_backoff() {
   connect_time_ = kDistantPast;
   backoff_ = {};
+  is_retry_ = false;
 }
 
 void PeerSession::handle_connected(PeerChannel& channel, TimePoint now) {
@@ -47,6 +48,7 @@ void PeerSession::handle_closed(CloseReason reason, TimePoint now) {
   receiver_.reset();
   sender_.handle_disconnected(convert_close_reason(reason), now);
   is_retained_ = false;
+  is_retry_ = reason != CloseReason::kPeerRestarted && reason != CloseReason::kPeerClose;
   backoff_ = std::clamp(2 * backoff_, kMinReconnectBackoff, kMaxReconnectBackoff);
   connect_time_ = now + generate_jitter(context_.random, backoff_);
 }
@@ -75,7 +77,7 @@ void PeerSession::advance(TimePoint now) {
   if (!has_work()) {
     if (std::exchange(is_retained_, false)) connector_.release_peer(compute_device_id(peer_), now);
   } else if (!is_retained_ && now >= connect_time_) {
-    is_retained_ = connector_.retain_peer(peer_, now).has_value();
+    is_retained_ = connector_.retain_peer(peer_, is_retry_, now).has_value();
     if (!is_retained_ && !receiver_) handle_closed(CloseReason::kPeerUnreachable, now);
     if (!is_retained_ && receiver_) connect_time_ = now + kMaxReconnectBackoff;
   }

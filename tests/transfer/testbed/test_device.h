@@ -80,7 +80,7 @@ class TestDevice final : public PeerConnector {
   }
 
   [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const override;
-  Result<void> retain_peer(std::string_view peer, TimePoint now) override;
+  Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
 
  private:
