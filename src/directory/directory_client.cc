@@ -40,7 +40,8 @@ class DirectoryClient::Implementation {
         is_from_relay = relays_.handle_datagram(route, datagram, now);
         report_link_health(route.link, now);
         burst_timer_.set_idle_limit(relays_.get_keepalive_interval());
-        registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
+        if (relays_.poll_epoch_decrease()) registry_.forget_reported_epochs();
+        registry_.handle_pool_epoch(relays_.poll_reported_epoch(), now);
         if (relays_.poll_quorum_restart()) handle_quorum_restart(now);
         break;
       case DatagramProtocol::kLocal:
@@ -237,6 +238,10 @@ void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint 
 void DirectoryClient::keep_existing_record() {
   implementation_->registry_.keep_existing_record();
   implementation_->relays_.keep_existing_certificate();
+}
+
+void DirectoryClient::set_start_time(std::chrono::system_clock::time_point time) {
+  implementation_->registry_.set_start_time(time);
 }
 
 void DirectoryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
