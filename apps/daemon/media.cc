@@ -30,7 +30,7 @@ class AudioMedia final : public Media {
                  .handle_error = std::bind_front(&AudioMedia::post_error, this),
                  .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this),
                  .handle_warning = std::bind_front(&AudioMedia::post_warning, this),
- .handle_report = std::bind_front(&AudioMedia::post_report, this)}) {}
+                 .handle_report = std::bind_front(&AudioMedia::post_report, this)}) {}
 
   void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) override {
     loop_ = &loop;

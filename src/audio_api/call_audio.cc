@@ -159,8 +159,8 @@ void CallAudio::send_frames(bool ends_talkspurt) {
     const FrameAssembler::Packet packet = assembler.take_frame(bitrate.get_value());
     for (const auto& listener : listeners) {
       listener->send_frame(packet.payload,
-                                 {.ends_talkspurt = ends_talkspurt && !assembler.has_frame(),
-                                  .age = read_clock() - packet.end_time});
+                           {.ends_talkspurt = ends_talkspurt && !assembler.has_frame(),
+                            .age = read_clock() - packet.end_time});
     }
   }
 }

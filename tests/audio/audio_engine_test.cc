@@ -47,7 +47,7 @@ TEST(AudioEngineTest, PlaysTheCopyWithTheShortestDeadline) {
   const std::future<void> end = has_ended.get_future();
   AudioEngine engine({}, {std::make_unique<OnsetSink>(onset)},
                      {.handle_error = [&](const Error& /*error*/) { has_ended.set_value(); },
- .handle_report = [](const AudioMixer::Report& /*report*/) {}});
+                      .handle_report = [](const AudioMixer::Report& /*report*/) {}});
   engine.add_frame({"carol", CallId{1}}, 1000ms, frame);
   engine.add_frame({"carol", CallId{2}}, 110ms, frame);
   engine.start_playback(kSubmitTime);

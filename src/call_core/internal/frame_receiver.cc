@@ -100,11 +100,12 @@ const CallState* FrameReceiver::insert_frame(const VoiceFrame& frame,
   const Duration playout_lead = std::max(
       call->reorder_buffer.get_playout_margin() - clock_.get_deadline_margin(), Duration{});
   // A copy on a faster standby can end at any time.
-  min_slack_ =
-      std::min(min_slack_, std::max(slack - link_lead - playout_lead, std::min<Duration>(slack, kMinTimelySlack)));
+  min_slack_ = std::min(min_slack_, std::max(slack - link_lead - playout_lead,
+                                             std::min<Duration>(slack, kMinTimelySlack)));
   is_late_ = slack < 1ms;
   // The speaker packs by the reported slack, which is outdated after a change of paths.
-  if (!is_late_ && frame.age > Duration{} && slack - playout_lead < frame.age && now >= packing_report_time_) {
+  if (!is_late_ && frame.age > Duration{} && slack - playout_lead < frame.age &&
+      now >= packing_report_time_) {
     // The speaker ignores the slack while a link is congested.
     packing_report_time_ =
         now + (links_.get_downlink_status().is_congested ? kReceptionInterval
