@@ -58,7 +58,7 @@ SpeechDecoder::SpeechDecoder()
 }
 
 OpusDecoder* SpeechDecoder::get_decoder() {
-  return static_cast<OpusDecoder*>(static_cast<void*>(state_.data()));
+  return reinterpret_cast<OpusDecoder*>(state_.data());  // NOLINT(*-reinterpret-cast)
 }
 
 std::vector<float> SpeechDecoder::decode_frame(ByteView packet) {
