@@ -61,6 +61,9 @@ class Device : private PeerConnector, private GatewayHost {
  private:
   Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
+  [[nodiscard]] LinkLoad get_link_load() const override {
+    return {connections_.has_calls(), links_.get_max_backlog()};
+  }
   [[nodiscard]] bool needs_path(DeviceId peer, TimePoint now) const override;
   void handle_certificate(const Certificate& certificate, const std::optional<Route>& route,
                           TimePoint now) override;

@@ -16,6 +16,8 @@ constexpr Duration kRecentUseTime = 2s;
 /// Longer than the packet interval at the minimum rate.
 constexpr Duration kRecentAnswerTime = 500ms;
 constexpr Duration kDefaultRtt = 100ms;
+/// For this long after a pause, the receiver's link is taken to carry calls.
+constexpr Duration kPauseMemory = 60s;
 
 /// Keeps a link busy whose capacity varies.
 constexpr Duration kDeliveryRateQueueDelay = 50ms;
@@ -100,6 +102,7 @@ std::vector<FilePath> PathGroup::choose_paths(std::span<const FilePath> paths, T
            !direct_remote_links.test(to_underlying(path.remote_link));
   });
   chosen.resize(std::min(chosen.size(), kFileSpaceCount));
+  for (FilePath& path : chosen) path.serves_calls |= now < pause_end_time_ + kPauseMemory;
   return chosen;
 }
 
@@ -196,6 +199,13 @@ void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, Tim
       senders_.at(to_underlying(message.space) - to_underlying(PacketSpace::kFirstFile));
   if (!sender) return;
   sender->handle_acknowledgement(message, now);
+}
+
+void PathGroup::handle_pause(Duration duration, std::uint64_t packet_number, TimePoint now) {
+  if (packet_number < pause_packet_number_) return;
+  pause_packet_number_ = packet_number;
+  pause_end_time_ = now + duration;
+  invalidate_paths();
 }
 
 void PathGroup::send_message(const TransferMessage& message, TimePoint now) {

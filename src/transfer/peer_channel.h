@@ -79,6 +79,12 @@ class PeerChannel {
   virtual void report_path_timeout(PathId path, TimePoint now) = 0;
 };
 
+/// What else uses the links of a device.
+struct LinkLoad {
+  bool has_calls = false;
+  Duration backlog{};  ///< The longest queue that a working link has recently had.
+};
+
 /// What transfers need from their Endpoint. No method calls back into the transfer module.
 class PeerConnector {
  public:
@@ -92,6 +98,7 @@ class PeerConnector {
   /// `is_retry`, the peer has stopped answering, and is searched for rarely.
   virtual Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) = 0;
   virtual void release_peer(DeviceId peer, TimePoint now) = 0;
+  [[nodiscard]] virtual LinkLoad get_link_load() const = 0;
 };
 
 }  // namespace roamlink

@@ -28,6 +28,11 @@ std::string get_destination(const OutgoingTransfer& transfer) {
   return record.name.substr(0, slash_index == std::string::npos ? 0 : slash_index);
 }
 
+bool is_progress_query(const TransferMessage& message) {
+  const auto* query = std::get_if<TransferQuery>(&message);
+  return query != nullptr && !query->final_digest;
+}
+
 }  // namespace
 
 void PeerSender::submit_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
@@ -72,6 +77,12 @@ void PeerSender::handle_paths_changed() {
   if (paths_) paths_->invalidate_paths();
 }
 
+void PeerSender::handle_pause(const SenderPause& pause, std::uint64_t packet_number,
+                              TimePoint now) {
+  assert(paths_);
+  paths_->handle_pause(std::chrono::milliseconds(pause.duration_ms), packet_number, now);
+}
+
 void PeerSender::handle_message(const TransferMessage& message, TimePoint now) {
   assert(paths_);
   const auto dispatch = [&](const auto& body) {
@@ -105,7 +116,8 @@ void PeerSender::advance(TimePoint now) {
     requeue_lost_segments();
     for (const auto& transfer : active_) {
       if (transfer->is_attempt_due(now)) transfer->start_attempt(context_.allocate_handle(), now);
-      if (auto message = transfer->poll_message(paths_->get_max_rtt(), now)) {
+      auto message = transfer->poll_message(paths_->get_max_rtt(), now);
+      if (message && !(paths_->is_paused(now) && is_progress_query(*message))) {
         for (const TransferMessage& part : split_message(std::move(*message))) {
           paths_->send_message(part, now);
         }
@@ -324,7 +336,7 @@ void PeerSender::send_segments(TimePoint now) {
 bool PeerSender::send_next_segment(PathSender& path, TimePoint now) {
   const std::size_t size = path.get_segment_size(now);
   if (size == 0) return false;
-  for (std::size_t count = 0; count < active_.size(); ++count) {
+  for (std::size_t count = 0; count < active_.size() && !paths_->is_paused(now); ++count) {
     OutgoingTransfer& transfer = *active_[next_active_index_++ % active_.size()];
     const SendBuffer::Segment segment = transfer.take_segment(size);
     if (segment.data.empty()) continue;

@@ -31,6 +31,8 @@ class PeerSender {
   /// Passes `reason` to OutgoingTransfer::handle_disconnected; for queued transfers, in steps.
   void handle_disconnected(TransferFailure reason, TimePoint now);
   void handle_paths_changed();
+  /// Precondition: the peer is connected.
+  void handle_pause(const SenderPause& pause, std::uint64_t packet_number, TimePoint now);
   /// Ignores the messages that a sender sends. Precondition: the peer is connected.
   void handle_message(const TransferMessage& message, TimePoint now);
 

@@ -38,6 +38,7 @@ class PeerSession {
   TransferTable& table_;
   PeerConnector& connector_;
   std::string peer_;
+  DeviceId peer_id_;
   PeerSender sender_;
   std::optional<PeerReceiver> receiver_;  ///< Has a value while the peer is connected.
   bool is_retained_ = false;

@@ -14,6 +14,7 @@
 #include "transfer/partial_file_remover.h"
 #include "transfer/receive_directory.h"
 #include "transfer/record_batcher.h"
+#include "transfer/sender_admission.h"
 #include "transfer/transfer_event_queue.h"
 #include "wire/transfer_messages.h"
 
@@ -86,6 +87,7 @@ struct TransferContext {
 
   TransferEventQueue events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
+  SenderAdmission admission{ready_peers};
   std::deque<TransferId> ended_transfers;
   std::map<DeviceId, SenderUsage> sender_usage;
   std::vector<PendingAbort> aborts;
