@@ -23,7 +23,12 @@ TransferFailure convert_close_reason(CloseReason reason) {
 
 PeerSession::PeerSession(TransferContext& context, TransferTable& table, PeerConnector& connector,
                          std::string_view peer)
-    : context_(context), table_(table), connector_(connector), peer_(peer), peer_id_(compute_device_id(peer)), sender_(context) {}
+    : context_(context),
+      table_(table),
+      connector_(connector),
+      peer_(peer),
+      peer_id_(compute_device_id(peer)),
+      sender_(context) {}
 
 void PeerSession::reset_backoff() {
   connect_time_ = kDistantPast;

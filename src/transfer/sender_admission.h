@@ -57,7 +57,7 @@ class SenderAdmission {
   double limit_ = 0;
   /// Below it, `limit_` grows quickly.
   double growth_threshold_ = std::numeric_limits<double>::infinity();
-  bool has_queue_ = false;  ///< At the last review.
+  bool has_queue_ = false;                ///< At the last review.
   TimePoint review_time_ = kDistantPast;  ///< Of the next one.
 };
 

@@ -193,7 +193,9 @@ void read_body(ByteReader& reader, OfferPart& message) {
   }
 }
 
-void write_body(const SenderPause& message, ByteWriter& writer) { writer.write(message.duration_ms); }
+void write_body(const SenderPause& message, ByteWriter& writer) {
+  writer.write(message.duration_ms);
+}
 
 void read_body(ByteReader& reader, SenderPause& message) {
   message.duration_ms = reader.read<std::uint16_t>();

@@ -1,8 +1,12 @@
 #include "transfer/sender_admission.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <set>
+
+#include "transfer/transfer_fixture.h"
 
 namespace roamlink {
 namespace {
@@ -17,7 +21,8 @@ class SenderAdmissionTest : public testing::Test {
  protected:
   void add_senders(std::size_t count, std::uint64_t remaining_size = kLargeSize) {
     for (std::size_t index = 0; index < count; ++index)
-      admission_.record_bytes(senders_.emplace_back(DeviceId{senders_.size()}), remaining_size, now_);
+      admission_.record_bytes(senders_.emplace_back(DeviceId{senders_.size()}), remaining_size,
+                              now_);
   }
 
   /// The admitted senders keep sending. Returns how many there are at the end.
@@ -86,6 +91,31 @@ TEST_F(SenderAdmissionTest, IdleSendersLoseTheirSlots) {
   EXPECT_EQ(admission_.get_state(senders_.front()), State::kIdle);
   EXPECT_EQ(admission_.get_state(senders_.back()), State::kAdmitted);
   EXPECT_TRUE(ready_peers_.contains(senders_.back()));
+}
+
+TEST(SenderPauseTest, PausedSendersCompleteTheirFilesAtTheRateOfTheLink) {
+  constexpr std::size_t kSenderCount = 12;
+  constexpr std::uint64_t kFileSize = 3'000'000;
+  test::TransferWorld world;
+  world.bob.set_link_load(kFullLink);
+  std::deque<test::TestDevice> senders;
+  for (std::size_t index = 0; index < kSenderCount; ++index) {
+    test::TestDevice& sender = senders.emplace_back(world.network, fmt::format("sender{}", index));
+    sender.add_path(world.bob, {{&world.lte}, {&world.lte_reverse}});
+    sender.start();
+    sender.get_disk().put_file("/photo", SparseContent(kFileSize, kFileSize));
+    ASSERT_TRUE(sender.get_manager().send_file("bob", "/photo", {}, world.get_time()));
+  }
+
+  world.network.run_for(3s);
+  EXPECT_EQ(std::ranges::count_if(senders,
+                                  [](const test::TestDevice& sender) {
+                                    const auto events = sender.get_events<TransferProgressEvent>();
+                                    return !events.empty() &&
+                                           events.back().acknowledged_bytes > 10'000;
+                                  }),
+            4);
+  EXPECT_TRUE(world.wait_for_events<FileReceivedEvent>(world.bob, kSenderCount, 60s));
 }
 
 }  // namespace
