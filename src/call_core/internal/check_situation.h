@@ -20,6 +20,8 @@ struct PathDemand {
   Activity activity = Activity::kIdle;
   Duration min_deadline{};              ///< Zero without a call.
   TimePoint media_time = kDistantPast;  ///< When `activity` last had media.
+  /// When the first session of an idle connection last suspended the peer's links at all relays.
+  TimePoint suspension_time = kDistantPast;
   std::optional<PathId> primary;
   bool prefers_fan_out = false;
 

@@ -105,8 +105,8 @@ void PathSet::set_activity(Activity activity, Duration min_deadline, TimePoint n
   if (demand_.activity == Activity::kIdle && activity != Activity::kIdle &&
       answer_time_ != kDistantPast && now - answer_time_ > kMaxRecentAnswerAge) {
     for (Path& path : table_.get_paths()) path.lease_time = kDistantPast;
-    for (const LinkCandidates& link : get_peer_candidates().links)
-      ledger_.suspend_link(link.id, now);
+    ledger_.suspend_links(now - kMaxRecentAnswerAge, now);
+    demand_.suspension_time = now;
   }
   demand_.activity = activity;
   demand_.min_deadline = min_deadline;
@@ -224,9 +224,6 @@ void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t t
   if (!taken) return;
   const SentChallenge& challenge = *taken;
   answer_time_ = now;
-  // A peer that answers has left its idle state, and proves its addresses to its relays. This
-  // undoes `suspend_link`.
-  ledger_.record_answer(SocketAddress{}, challenge.send_time);
   Path* path = table_.find_path(challenge.path);
   if (path == nullptr) return;
   path->challenge_count = 0;

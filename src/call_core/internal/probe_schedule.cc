@@ -66,6 +66,13 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
       metrics.is_link_up(path.link)) {
     return situation.doubt_time + kRescueDelay;
   }
+  // Its handover makes the relay obtain the proofs for which the first media would wait.
+  const PathDemand& demand = situation.demand;
+  if (&path == situation.primary && demand.activity == Activity::kSilent &&
+      request_time < demand.suspension_time &&
+      situation.now < demand.suspension_time + kLeaseDuration) {
+    return demand.suspension_time;
+  }
   // Only a relay's reports measure an uplink.
   if (has_unmeasured_media(path.link, request_time, situation) &&
       metrics.find_relayed_path(path.link, situation.now) == &path) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "call_core/internal/hop_baseline.h"
 
@@ -44,12 +45,6 @@ void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now
   Record& record = ensure_record(link, far_end);
   record.media.record_media(now);
   record.relay_delay = std::min(record.relay_delay, relay_delay);
-}
-
-void MediaLedger::suspend_link(LinkId link, TimePoint now) {
-  // No path has the unspecified address, so this lasts until it expires.
-  for (const TimePoint time : {now - kUnansweredMediaLimit, now})
-    record_media(link, SocketAddress{}, time);
 }
 
 void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_time) {
@@ -107,6 +102,7 @@ void MediaLedger::remove_expired_records(TimePoint now) {
     return record.media.is_empty() || now - record.media.get_last_time() > kLeaseDuration;
   });
   if (records_.empty()) records_.shrink_to_fit();
+  if (suspension_ && now - suspension_->start_time > kLeaseDuration) suspension_.reset();
 }
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
@@ -133,8 +129,15 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
     if (!is_expired || (!record.is_suspended && std::holds_alternative<ServerId>(far_end)))
       handover.unanswered_age = std::max(handover.unanswered_age, age);
   }
+  TimePoint pause_time = last_time + kMaxDeliveryDelay;
+  if (suspension_) {
+    // A relay can have a binding for a link that the peer's candidate set lacks.
+    handover.suspended_links = std::numeric_limits<LinkMask>::max();
+    is_needed |= suspension_->start_time > handover_time;
+    pause_time = std::max(pause_time, suspension_->min_answer_time);
+  }
   if (!is_needed) return std::nullopt;
-  handover.pause = std::max(arrival_time - last_time - kMaxDeliveryDelay, Duration{});
+  handover.pause = std::max(arrival_time - pause_time, Duration{});
   return handover;
 }
 

@@ -51,8 +51,9 @@ class MediaLedger {
   /// `link` is the peer's. `relay_delay` is the base delay to `far_end`, if that is a relay.
   void record_media(LinkId link, const FarEnd& far_end, TimePoint now, Duration relay_delay = {});
   void record_answer(const SocketAddress& address, TimePoint send_time);
-  /// Makes every relay wait for a recent answer of `link`.
-  void suspend_link(LinkId link, TimePoint now);
+  /// Makes every relay suspend each link of the peer until that link has answered something that
+  /// the relay sent from `time` on. No answer to this device ends that, since it is of one link.
+  void suspend_links(TimePoint time, TimePoint now) { suspension_ = Suspension{time, now}; }
   /// Applies what `relay` knew of the links when the packet of `send_time` arrived.
   void record_report(ServerId relay, const FlowReport& report, TimePoint send_time);
   /// Forgets media that is older than the proof that any relay requires.
@@ -82,9 +83,15 @@ class MediaLedger {
     Duration compare_transit(TimePoint send_time, HopTime arrival);
   };
 
+  struct Suspension {
+    TimePoint min_answer_time;
+    TimePoint start_time;
+  };
+
   Record& ensure_record(LinkId link, const FarEnd& far_end);
 
   std::vector<Record> records_;
+  std::optional<Suspension> suspension_;
 };
 
 }  // namespace roamlink::call_core
