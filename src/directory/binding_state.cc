@@ -16,6 +16,7 @@ std::optional<BindingState::Request> BindingState::handle_response(const BindRes
   if (found == requests_.end()) return std::nullopt;
   const Request request = *found;
   record_rtt(now - request.send_time);
+  lease_rtt_.add_sample(now - request.send_time, now);
   is_proven_ = response.status != BindStatus::kChallenge;
   if (is_proven_) needs_certificate_ = response.status == BindStatus::kProvenWithoutCertificate;
   const bool is_complete = response.status == BindStatus::kProven;

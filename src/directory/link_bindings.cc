@@ -265,6 +265,7 @@ void LinkBindings::send_request(Slot& slot, TimePoint now) {
   const RouteRegistration& routes = pool_.find_relay(slot.binding.server)->routes;
   BindRequest request = create_request(*relay);
   request.cookie = slot.state.get_cookie();
+  request.base_rtt = slot.state.get_lease_rtt();
   routes.sign_request(request);
   if (slot.state.needs_certificate()) {
     request.certificate = context_.get_encoded_certificate();

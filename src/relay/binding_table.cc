@@ -19,6 +19,7 @@ std::unique_ptr<HopLink> update_hop(std::unique_ptr<HopLink> previous,
                                     const BindingTable::Proof& proof, bool is_renewal) {
   std::unique_ptr<HopLink> hop = previous ? std::move(previous) : std::make_unique<HopLink>();
   hop->record_proof(*proof.cookie_time, !is_renewal, proof.now);
+  hop->set_reported_rtt(proof.request.base_rtt, proof.now);
   hop->set_rank(static_cast<LinkRank>(proof.request.link_rank), proof.now);
   return hop;
 }

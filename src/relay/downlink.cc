@@ -22,11 +22,17 @@ TimePoint get_unanswered_time(const Binding& binding, const Downlink::Packet& pa
   return binding.hop->get_unanswered_time(binding.link, packet.delivery.handover);
 }
 
+LimitExtension get_extension(const Downlink::Packet& packet) {
+  if (!packet.delivery.options.allows_long_timeout) return LimitExtension::kNone;
+  return packet.is_realtime() ? LimitExtension::kCurrentRtt : LimitExtension::kBaseRtt;
+}
+
 /// Returns when unanswered media suspends `binding`, if `packet` is sent at `now`.
 TimePoint get_suspension_time(const Binding& binding, const Downlink::Packet& packet,
                               TimePoint now) {
-  return std::min(get_unanswered_time(binding, packet), now) +
-         binding.hop->get_unanswered_timeout(packet.delivery.options.allows_long_timeout);
+  const TimePoint unanswered_time = std::min(get_unanswered_time(binding, packet), now);
+  return unanswered_time +
+         binding.hop->get_lease_rtt().get_limit(get_extension(packet), unanswered_time);
 }
 
 /// P1: returns the time from which `packet` must not be sent to the address of `binding`.
@@ -149,13 +155,14 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
       sent_links |= get_link_bit(binding->link);
       HopLink& hop = *binding->hop;
       // Frames with a long deadline are still of use when jitter delays the answers.
-      const bool allows_jitter =
-          packet.is_realtime() && packet.delivery.options.allows_long_timeout;
+      const LimitExtension extension = get_extension(packet);
+      const bool allows_jitter = extension == LimitExtension::kCurrentRtt;
       const bool is_due =
           is_unconfirmed(*binding, now) ||
           hop.is_answer_due(get_suspension_time(*binding, packet, now),
                             request_time + (allows_jitter ? hop.get_extra_rtt() : Duration{}));
-      const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
+      const bool requests_report =
+          packet.has_media() && hop.needs_report(is_due, extension, interval, now);
       context.output.send_packet(
           *binding, packet, hop.record_packet(packet.has_media(), requests_report, interval, now),
           expiry_time);

@@ -44,6 +44,9 @@ struct ForwardRequest {
 };
 
 /// With a valid cookie, binds a link to the source address. Otherwise asks for a cookie.
+/// A relay needs no more exact value of a shorter RTT, so that takes no bytes.
+inline constexpr std::chrono::milliseconds kMinReportedBaseRtt{120};
+
 struct BindRequest {
   DeviceId device{};
   LinkId link{};
@@ -58,6 +61,9 @@ struct BindRequest {
   std::uint64_t features = 0;  ///< The device's; see wire/features.h.
   /// 0 is the preferred link, 1 the standby, 2 another link and 3 a last resort.
   std::uint8_t link_rank = 0;
+  /// Of this binding; see `LeaseRtt`. The encoder rounds it down to a multiple of 8 ms, from
+  /// `kMinReportedBaseRtt` to 2,040 ms.
+  Duration base_rtt = kMinReportedBaseRtt;
 };
 
 enum class BindStatus : std::uint8_t {

@@ -13,12 +13,19 @@ constexpr ServerId kOtherRelay{2};
 constexpr LinkId kLink{1};
 const SocketAddress kHost = test::parse_address("10.0.0.1:7400");
 const SocketAddress kPublic = test::parse_address("203.0.113.1:7400");
-constexpr Duration kRtt = 50ms;
+
+LeaseRtt make_rtt(Duration base_rtt) {
+  LeaseRtt rtt;
+  rtt.set_base_rtt(base_rtt);
+  return rtt;
+}
+
+const LeaseRtt kRtt = make_rtt(50ms);
 
 TEST(UnansweredMediaTest, LimitCountsFromTheNewestAnsweredPacket) {
   UnansweredMedia media;
   EXPECT_EQ(media.get_end_time(kRtt), kNever);
-  for (const Duration offset : {0ms, 20ms, 40ms}) media.record_media(kStart + offset, false);
+  for (const Duration offset : {0ms, 20ms, 40ms}) media.record_media(kStart + offset);
   EXPECT_EQ(media.get_end_time(kRtt), kStart + 300ms);
   media.record_answer(kStart + 20ms);
   EXPECT_EQ(media.get_end_time(kRtt), kStart + 320ms);
@@ -30,11 +37,11 @@ TEST(UnansweredMediaTest, LimitCountsFromTheNewestAnsweredPacket) {
 
 TEST(UnansweredMediaTest, LongTimeoutNeedsASlowPathAndNoDefaultVoice) {
   UnansweredMedia media;
-  media.record_media(kStart, /*allows_long_timeout=*/true);
-  EXPECT_EQ(media.get_end_time(220ms), kStart + 300ms);
-  EXPECT_EQ(media.get_end_time(600ms), kStart + 1500ms);
-  media.record_media(kStart + 10ms, /*allows_long_timeout=*/false);
-  EXPECT_EQ(media.get_end_time(600ms), kStart + 300ms);
+  media.record_media(kStart, LimitExtension::kBaseRtt);
+  EXPECT_EQ(media.get_end_time(make_rtt(220ms)), kStart + 300ms);
+  EXPECT_EQ(media.get_end_time(make_rtt(600ms)), kStart + 1500ms);
+  media.record_media(kStart + 10ms, LimitExtension::kNone);
+  EXPECT_EQ(media.get_end_time(make_rtt(600ms)), kStart + 300ms);
 }
 
 /// Returns the age that a third relay would be told 100 ms after the start.

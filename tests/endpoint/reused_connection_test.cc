@@ -25,7 +25,8 @@ class ReusedConnectionTest : public testing::TestWithParam<bool> {
   /// Returns alice's id of the new call, `setup_duration` after it was opened.
   CallId open_second_call(Duration setup_duration) {
     Phone& caller = GetParam() ? bob : alice;
-    const CallId call = caller.core->open_call(GetParam() ? "alice" : "bob", {}, network.now).value();
+    const CallId call =
+        caller.core->open_call(GetParam() ? "alice" : "bob", {}, network.now).value();
     network.run_for(setup_duration);
     return GetParam() ? alice.get_events<IncomingCallEvent>().at(0).call : call;
   }

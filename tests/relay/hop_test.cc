@@ -271,6 +271,7 @@ TEST_F(HopTest, ALongTimeoutNeedsALongRoundTripAndTheSpeakersConsent) {
   const auto measure_media_time = [&](Duration rtt, bool allows_long_timeout) {
     now_ += 20s;
     links_[kWifi].address = links_[kWifi].address.with_port(links_[kWifi].address.get_port() + 1);
+    bob_.request.base_rtt = rtt;
     bind_link(kWifi);
     flow_.options.allows_long_timeout = allows_long_timeout;
     send_voice();

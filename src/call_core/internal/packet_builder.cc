@@ -150,9 +150,11 @@ std::optional<Transmit> PacketBuilder::build_packet(const DuePacket& packet, Dat
   const std::optional<PathSnapshot> path = paths_.find_snapshot(packet.path, now);
   if (!path) return std::nullopt;
   if (packet.is_probe && path->kind == PathKind::kRelayed) {
-    return build_media_packet(
-        *path, {.traffic_class = TrafficClass::kCheck, .fields = {.requests_report = true}}, buffer,
-        now);
+    return build_media_packet(*path,
+                              {.traffic_class = TrafficClass::kCheck,
+                               .options = paths_.get_probe_options(),
+                               .fields = {.requests_report = true}},
+                              buffer, now);
   }
   RealtimePayload payload;
   for (const auto& [token, arrival_time] : packet.responses) {

@@ -35,6 +35,8 @@ struct PathTraffic {
   std::optional<RelayFlow> flow;
   /// Until this send time, the relay may still await the proof that the first handover needs.
   TimePoint proof_end_time = kDistantPast;
+  /// The last report shows that the relay still awaits the listener's answer to the last media.
+  bool awaits_listener = false;
   RelayFlow::Packet next_packet;  ///< As `PathSet::prepare_flow` has described it.
 
   // Of a direct path.
@@ -72,6 +74,7 @@ struct Path {
   UnansweredMedia unanswered;
   Duration base_rtt{};  ///< The least since the lease began. Zero until measured.
   Duration latest_rtt{};
+  LeaseRtt lease_rtt;
   DirectBaseline baseline;
 
   void mark_usable(TimePoint now) {
@@ -102,6 +105,8 @@ struct Path {
         traffic && traffic->flow ? traffic->flow->find_unanswered_fan_out_relay() : std::nullopt;
     return first_relay ? std::optional(FanOutRoute{*first_relay, get_relay()}) : std::nullopt;
   }
+  /// Returns when unanswered media suspends this direct path, or `kNever`.
+  [[nodiscard]] TimePoint get_suspension_time() const { return unanswered.get_end_time(lease_rtt); }
   /// Returns whether this direct path has itself carried some of `unanswered`.
   [[nodiscard]] bool has_unanswered_media() const {
     return traffic && traffic->media_time >= unanswered.get_first_time();

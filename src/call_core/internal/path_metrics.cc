@@ -11,6 +11,8 @@ namespace {
 
 // The assumed one-way delay to the pool of a link that has not measured it.
 constexpr Duration kDefaultPoolDelay = 28ms;
+// The longest that a downlink status can report.
+constexpr Duration kSaturatedBaseDelay = 255ms;
 // Above UDP: a short flow packet, and a full packet with one frame.
 constexpr std::size_t kRelayedHeaderSize = 28;
 constexpr std::size_t kDirectHeaderSize = 30;
@@ -136,7 +138,7 @@ PathState PathMetrics::get_state(const Path& path, TimePoint now) const {
 
 bool PathMetrics::may_send_media(const Path& path, TimePoint now) const {
   return path.is_relayed() || context_.defects.skips_leases ||
-         (path.has_lease(now) && now < path.unanswered.get_end_time(path.base_rtt));
+         (path.has_lease(now) && now < path.get_suspension_time());
 }
 
 bool PathMetrics::is_ready(const Path& path, TimePoint now) const {
@@ -174,8 +176,9 @@ Duration PathMetrics::get_listener_delay(ServerId relay) const {
   // older than the candidates, a lower delay is that of a link that has failed since. If it is
   // newer, the candidates' delay was measured behind a queue.
   const Duration reported_delay = peer_status_.base_delay - get_extra_delay(reporting_relay_);
-  const bool is_newer =
-      reported_delay > Duration{} && reported_version_ == table_.get_peer_candidates().version;
+  const bool is_newer = reported_delay > Duration{} &&
+                        peer_status_.base_delay < kSaturatedBaseDelay &&
+                        reported_version_ == table_.get_peer_candidates().version;
   return (is_newer ? reported_delay : std::max(reported_delay, get_pool_delay(link))) +
          get_extra_delay(relay);
 }
@@ -238,6 +241,14 @@ Duration PathMetrics::get_base_delay(const Path& path) const {
   if (path.base_rtt != Duration{}) return path.base_rtt / 2;
   return get_pool_delay(&context_.links.find_link(path.link)->candidates) +
          get_pool_delay(table_.find_remote_link(path));
+}
+
+Duration PathMetrics::estimate_direct_rtt(const Path& path) const {
+  const Duration local_delay = context_.links.find_link(path.link)->candidates.pool_delay;
+  const LinkCandidates* remote = table_.find_remote_link(path);
+  const bool is_known = path.kind == PathKind::kDirect && local_delay != Duration{} &&
+                        remote != nullptr && remote->pool_delay != Duration{};
+  return is_known ? 2 * (local_delay + remote->pool_delay) : Duration{};
 }
 
 Duration PathMetrics::get_listener_timeout(const Path& path) const {

@@ -36,6 +36,8 @@ class PathMetrics {
   [[nodiscard]] Duration get_uplink_delay(const Path& path) const;
   /// Returns the one-way delay to the peer without queues.
   [[nodiscard]] Duration get_base_delay(const Path& path) const;
+  /// Returns the RTT that the pool delays of both ends suggest for the direct `path`, or zero.
+  [[nodiscard]] Duration estimate_direct_rtt(const Path& path) const;
   /// Returns after how long a flow report, or feedback on a direct path, is overdue.
   [[nodiscard]] Duration get_request_timeout(const Path& path, TimePoint now) const;
   /// Returns how long the listener may take to answer the relay of `path`.

@@ -33,7 +33,8 @@ PathTraffic& ensure_traffic(Path& path) {
   return *path.traffic;
 }
 
-void record_rtt(Path& path, Duration rtt, bool restarts) {
+void record_rtt(Path& path, Duration rtt, bool restarts, TimePoint now) {
+  path.lease_rtt.add_sample(rtt, now);
   path.latest_rtt = std::max(rtt, Duration{1});
   path.base_rtt = restarts ? path.latest_rtt : std::min(path.base_rtt, path.latest_rtt);
 }
@@ -167,6 +168,9 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   }
   if (report.listener) metrics_.set_peer_status(*report.listener, path->get_relay(), now);
   ledger_.record_report(path->get_relay(), report, answer->send_time);
+  path->traffic->awaits_listener =
+      report.unanswered.unanswered_age > Duration{} &&
+      answer->send_time - report.unanswered.unanswered_age <= path->traffic->media_time;
   // Every other relay would need a proof too, and would start to wait for it later.
   const bool awaits_proof = answer->send_time < path->traffic->proof_end_time;
   if ((report.is_undeliverable && !awaits_proof) || metrics_.is_listener_overdue(*path, report)) {
@@ -231,7 +235,13 @@ void PathSet::handle_response(const ChallengeResponse& response, std::uint32_t t
 
   const Duration rtt =
       context_.input_clock.get_arrival_time(now) - challenge.send_time - response.delay;
-  record_rtt(*path, rtt, /*restarts=*/!path->has_lease(now) || path->base_rtt == Duration{});
+  const bool starts_lease = !path->has_lease(now) || path->base_rtt == Duration{};
+  // One response may have met a delay spike, whereas the pool delays have many samples.
+  if (const Duration estimate = metrics_.estimate_direct_rtt(*path);
+      starts_lease && estimate > path->lease_rtt.get_base_rtt()) {
+    path->lease_rtt.set_base_rtt(estimate);
+  }
+  record_rtt(*path, rtt, starts_lease, now);
   table_.record_direct_gain(*path);
   path->baseline.add_sample(challenge.send_time, timestamp, response.delay, now);
   path->lease_time = std::max(path->lease_time, challenge.send_time);
@@ -251,7 +261,7 @@ void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
   answer_time_ = now;
   ledger_.record_answer(path.get_address(), send_time);
   // Only a challenge's response ends a suspension.
-  if (!path.has_lease(now) || now >= path.unanswered.get_end_time(path.base_rtt)) return;
+  if (!path.has_lease(now) || now >= path.get_suspension_time()) return;
   clear_media(path.get_address(), send_time);
   if (path.traffic && send_time >= path.traffic->unanswered_request_time) {
     const TimePoint request_time = path.traffic->request_time;
@@ -264,12 +274,13 @@ void PathSet::record_delivery(Path& path, TimePoint send_time, TimePoint now) {
 void PathSet::record_direct_arrival(Path& path, const PacketLog::Entry& entry,
                                     std::uint32_t timestamp, bool is_round_trip, TimePoint now) {
   record_fate(path, /*has_arrived=*/true, now);
-  record_delivery(path, entry.send_time, now);
-  if (!entry.age || !path.traffic || !path.traffic->meter) return;
+  const bool has_sample = entry.age && path.traffic && path.traffic->meter;
   const TimePoint arrival_time = context_.input_clock.get_arrival_time(now);
   // The age is rounded down, so this is an upper bound.
-  if (is_round_trip)
-    record_rtt(path, arrival_time - entry.send_time - *entry.age, /*restarts=*/false);
+  if (has_sample && is_round_trip)
+    record_rtt(path, arrival_time - entry.send_time - *entry.age, /*restarts=*/false, now);
+  record_delivery(path, entry.send_time, now);
+  if (!has_sample) return;
   path.traffic->meter->add_sample(
       entry.send_time, arrival_time - *entry.age,
       path.baseline.add_sample(entry.send_time, timestamp, *entry.age, now));
@@ -315,7 +326,11 @@ void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<Path
 void PathSet::record_answer(PathId id, TimePoint send_time, TimePoint now) {
   answer_time_ = now;
   Path* path = table_.find_path(id);
-  if (path != nullptr && !path->is_relayed()) record_delivery(*path, send_time, now);
+  if (path == nullptr || path->is_relayed()) return;
+  // This includes the file's queue and the peer's wait, so it can only lower the base RTT.
+  if (now - send_time < path->lease_rtt.get_base_rtt())
+    path->lease_rtt.add_sample(now - send_time, now);
+  record_delivery(*path, send_time, now);
 }
 
 void PathSet::record_timeout(PathId id, TimePoint now) {
@@ -410,22 +425,29 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
   PathTraffic& traffic = *path.traffic;
   traffic.media_time = now;
   if (is_voice) traffic.voice_time = now;
-  const bool allows_long_timeout = !is_voice || has_long_deadline_;
+  LimitExtension extension = LimitExtension::kBaseRtt;
+  if (is_voice)
+    extension = has_long_deadline_ ? LimitExtension::kCurrentRtt : LimitExtension::kNone;
   for (Path& other : table_.get_paths()) {
     const bool has_other_link =
         path.remote_link && other.remote_link && other.remote_link != path.remote_link;
-    if (!other.is_relayed() && !has_other_link)
-      other.unanswered.record_media(now, allows_long_timeout);
+    if (!other.is_relayed() && !has_other_link) other.unanswered.record_media(now, extension);
   }
   if (path.is_relayed()) {
     // The relay selects the links, so the media may have gone to any of them.
     const Duration relay_delay = metrics_.get_relay_delay(path);
+    // Only the relays know a longer limit, and apply it to the age in a handover.
+    const Duration limit =
+        extension == LimitExtension::kNone ? kUnansweredMediaLimit : kLeaseDuration;
     for (const LinkCandidates& link : table_.get_peer_candidates().links)
-      ledger_.record_media(link.id, path.far_end, now, relay_delay);
+      ledger_.record_media(link.id, path.far_end, now, relay_delay, limit);
     return;
   }
   if (is_voice && !traffic.meter) traffic.meter = std::make_unique<DirectMeter>();
-  if (path.remote_link) ledger_.record_media(*path.remote_link, path.far_end, now);
+  if (path.remote_link) {
+    ledger_.record_media(*path.remote_link, path.far_end, now, {},
+                         path.lease_rtt.get_limit(extension, now));
+  }
 }
 
 void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_number, bool has_media,
@@ -481,8 +503,7 @@ TimePoint PathSet::get_overdue_time(const Path& path, TimePoint now) const {
   if (path.is_relayed() || path.state != PathState::kUsable) return time;
   if (path.challenge_count > 0)
     time = std::min(time, path.check_time + metrics_.get_challenge_timeout(path));
-  return path.has_unanswered_media() ? std::min(time, path.unanswered.get_end_time(path.base_rtt))
-                                     : time;
+  return path.has_unanswered_media() ? std::min(time, path.get_suspension_time()) : time;
 }
 
 TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now) {

@@ -85,6 +85,11 @@ class PathSet final : public FlowObserver {
   /// Returns whether the next media on the path `id` must request a flow report or, if direct,
   /// feedback.
   [[nodiscard]] bool needs_report(PathId id, bool is_primary, TimePoint now) const;
+  /// Returns the options of a probe. Its report must apply the limit that the media has.
+  [[nodiscard]] FlowOptions get_probe_options() const {
+    return {.allows_long_timeout = demand_.min_deadline == Duration{} ||
+                                   demand_.min_deadline > kDefaultFrameDeadline};
+  }
   /// Opens the flow of a relayed path if needed. Returns nothing if that fails. `fan_out_relay` is
   /// set if the packet goes to that relay in a fan-out request.
   [[nodiscard]] std::optional<FlowHeader> prepare_flow(

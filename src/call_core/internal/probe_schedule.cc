@@ -84,7 +84,11 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
   if (!path.traffic || (&path != situation.primary && metrics.is_link_congested(path.link)))
     return kNever;
   const TimePoint final_time = path.traffic->media_time + kFinalReportDelay;
-  return request_time < final_time ? final_time : kNever;
+  if (request_time < final_time) return final_time;
+  // Only a slow listener's media is unanswered for this long without a suspension.
+  return path.traffic->awaits_listener && path.answer_time > request_time
+             ? request_time + kFinalReportDelay
+             : kNever;
 }
 
 }  // namespace roamlink::call_core

@@ -18,16 +18,19 @@ constexpr Duration kMaxHoldDuration = 80ms;
 
 }  // namespace
 
-TimePoint UnansweredMedia::get_end_time(Duration base_rtt) const {
+TimePoint UnansweredMedia::get_end_time(const LeaseRtt& rtt) const {
   if (is_empty()) return kNever;
-  const bool is_extended = base_rtt > kMaxVoiceRtt && strict_time_ < first_time_;
-  return first_time_ + kUnansweredMediaLimit + (is_extended ? 2 * base_rtt : Duration{});
+  LimitExtension extension = LimitExtension::kBaseRtt;
+  if (voice_time_ >= first_time_) extension = LimitExtension::kCurrentRtt;
+  if (strict_time_ >= first_time_) extension = LimitExtension::kNone;
+  return first_time_ + rtt.get_limit(extension, first_time_);
 }
 
-void UnansweredMedia::record_media(TimePoint now, bool allows_long_timeout) {
+void UnansweredMedia::record_media(TimePoint now, LimitExtension extension) {
   first_time_ = std::min(first_time_, now);
   last_time_ = now;
-  if (!allows_long_timeout) strict_time_ = now;
+  if (extension == LimitExtension::kNone) strict_time_ = now;
+  if (extension == LimitExtension::kCurrentRtt) voice_time_ = now;
 }
 
 void UnansweredMedia::record_answer(TimePoint send_time) {
@@ -41,8 +44,9 @@ MediaLedger::Record& MediaLedger::ensure_record(LinkId link, const FarEnd& far_e
 }
 
 void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now,
-                               Duration relay_delay) {
+                               Duration relay_delay, Duration limit) {
   Record& record = ensure_record(link, far_end);
+  record.limit = limit;
   record.media.record_media(now);
   record.relay_delay = std::min(record.relay_delay, relay_delay);
 }
@@ -123,7 +127,7 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
     // The media left the other relay one hop after it was sent, as this packet will.
     const Duration age =
         arrival_time - media.get_first_time() - std::min(record.relay_delay, relay_delay);
-    const bool is_expired = age >= kUnansweredMediaLimit;
+    const bool is_expired = age >= (record.is_suspended ? kUnansweredMediaLimit : record.limit);
     if (is_expired) handover.suspended_links |= get_link_bit(record.link);
     // The age applies to all links, so it covers those that only the other relay knows.
     if (!is_expired || (!record.is_suspended && std::holds_alternative<ServerId>(far_end)))

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/lease_rtt.h"
 #include "base/time_util.h"
 #include "roamlink/address.h"
 #include "wire/hop_messages.h"
@@ -13,10 +14,6 @@ namespace roamlink::call_core {
 
 /// How long a direct lease lasts, from the send time of its challenge. A relay's is shorter.
 inline constexpr Duration kLeaseDuration = 5s;
-/// How long media to one destination may go unanswered (P1).
-inline constexpr Duration kUnansweredMediaLimit = 300ms;
-/// Twice the longest one-way delay with which a frame meets the default deadline.
-inline constexpr Duration kMaxVoiceRtt = 220ms;
 
 /// The media to one destination that no answer has followed.
 class UnansweredMedia {
@@ -25,18 +22,18 @@ class UnansweredMedia {
   /// Returns a lower bound of the oldest send time, or `kNever`.
   [[nodiscard]] TimePoint get_first_time() const { return first_time_; }
   [[nodiscard]] TimePoint get_last_time() const { return last_time_; }
-  /// Returns when media must stop on a path whose least RTT is `base_rtt`, or `kNever`.
-  [[nodiscard]] TimePoint get_end_time(Duration base_rtt) const;
+  /// Returns when media must stop on a path with `rtt`, or `kNever`.
+  [[nodiscard]] TimePoint get_end_time(const LeaseRtt& rtt) const;
 
-  /// `allows_long_timeout` is set for files, and for calls with more than the default deadline.
-  void record_media(TimePoint now, bool allows_long_timeout = false);
+  void record_media(TimePoint now, LimitExtension extension = LimitExtension::kNone);
   /// Records the answer to a packet of `send_time`. Later media counts as sent at that time.
   void record_answer(TimePoint send_time);
 
  private:
   TimePoint first_time_ = kNever;
   TimePoint last_time_ = kDistantPast;
-  TimePoint strict_time_ = kDistantPast;  ///< Of the last media without the long timeout.
+  TimePoint strict_time_ = kDistantPast;  ///< Of the last media with `LimitExtension::kNone`.
+  TimePoint voice_time_ = kDistantPast;   ///< Likewise with `LimitExtension::kCurrentRtt`.
 };
 
 /// The unanswered media of one connection by destination, for handovers. Without them, every relay
@@ -49,7 +46,9 @@ class MediaLedger {
   using FarEnd = std::variant<ServerId, SocketAddress>;
 
   /// `link` is the peer's. `relay_delay` is the base delay to `far_end`, if that is a relay.
-  void record_media(LinkId link, const FarEnd& far_end, TimePoint now, Duration relay_delay = {});
+  /// The media may be unanswered for `limit`.
+  void record_media(LinkId link, const FarEnd& far_end, TimePoint now, Duration relay_delay = {},
+                    Duration limit = kUnansweredMediaLimit);
   void record_answer(const SocketAddress& address, TimePoint send_time);
   /// Makes every relay suspend each link of the peer until that link has answered something that
   /// the relay sent from `time` on. No answer to this device ends that, since it is of one link.
@@ -72,6 +71,7 @@ class MediaLedger {
     FarEnd far_end;
     UnansweredMedia media;
     Duration relay_delay = Duration::max();  ///< The least of all media.
+    Duration limit = kUnansweredMediaLimit;  ///< Of the last media.
     /// The relay's last report said so, and thereby named every link that is suspended.
     bool is_suspended = false;
     /// The packet with the longest transit time to the relay, among those that arrived within
