@@ -66,6 +66,13 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
       metrics.is_link_up(path.link)) {
     return situation.doubt_time + kRescueDelay;
   }
+  // Its handover makes the relay obtain the proofs for which the first media would wait.
+  const PathDemand& demand = situation.demand;
+  if (&path == situation.primary && demand.activity == Activity::kSilent &&
+      request_time < demand.suspension_time &&
+      situation.now < demand.suspension_time + kLeaseDuration) {
+    return demand.suspension_time;
+  }
   // Only a relay's reports measure an uplink.
   if (has_unmeasured_media(path.link, request_time, situation) &&
       metrics.find_relayed_path(path.link, situation.now) == &path) {
@@ -77,7 +84,11 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
   if (!path.traffic || (&path != situation.primary && metrics.is_link_congested(path.link)))
     return kNever;
   const TimePoint final_time = path.traffic->media_time + kFinalReportDelay;
-  return request_time < final_time ? final_time : kNever;
+  if (request_time < final_time) return final_time;
+  // Only a slow listener's media is unanswered for this long without a suspension.
+  return path.traffic->awaits_listener && path.answer_time > request_time
+             ? request_time + kFinalReportDelay
+             : kNever;
 }
 
 }  // namespace roamlink::call_core
