@@ -11,7 +11,7 @@ from operator_support import Operator, can_call, poll_until
 from lab import WIRED, Fleet, Nat
 from lab.services import NameServer
 
-FRAME_SIZE = 300
+FRAME_SIZE = 400
 
 
 def publish_names(name_server, servers):
@@ -27,15 +27,8 @@ def start_named_fleet(lab, name_server, server_count):
     return fleet
 
 
-@pytest.mark.parametrize(
-    "listener_count", [1, pytest.param(3, marks=pytest.mark.xfail(reason="ops10-1"))]
-)
-def test_former_address_of_a_server_gets_no_media(lab, listener_count):
-    name_server = NameServer(lab)
-    fleet = start_named_fleet(lab, name_server, server_count=6)
-    for server in fleet.servers:
-        server.wired.set_profile(dataclasses.replace(WIRED, delay_ms=25))
-    # It is a home of each listener and not of the speaker, and becomes the nearest server.
+def move_nearest_server(lab, name_server, fleet):
+    """Move a home of p1 to p4 that is none of p0. Return the new owner of its former address."""
     moved_server = fleet.servers[1]
     host_number = IPv4Address(moved_server.wired.ipv4).packed[-1]
     moved_server.process.terminate()
@@ -45,7 +38,32 @@ def test_former_address_of_a_server_gets_no_media(lab, listener_count):
     new_owner = lab.add_host("new-owner", wired=lab.internet)
     new_owner.wired.attach(lab.internet, host_number=host_number)
     new_owner.wired.start_capture()
+    return new_owner
 
+
+def start_distant_fleet(lab, name_server, delay_ms):
+    """Start six servers, of which all but the second have `delay_ms` to the Internet."""
+    fleet = start_named_fleet(lab, name_server, server_count=6)
+    for server in fleet.servers[:1] + fleet.servers[2:]:
+        server.wired.set_profile(dataclasses.replace(WIRED, delay_ms=delay_ms))
+    return fleet
+
+
+def list_media_times_s(host, start_time):
+    return [
+        round(packet.time - start_time, 1)
+        for packet in host.wired.read_capture()
+        if not packet.is_sent and len(packet.payload) > FRAME_SIZE
+    ]
+
+
+@pytest.mark.parametrize(
+    "listener_count", [1, pytest.param(3, marks=pytest.mark.xfail(reason="ops10-1"))]
+)
+def test_former_address_of_a_server_gets_no_media(lab, listener_count):
+    name_server = NameServer(lab)
+    fleet = start_distant_fleet(lab, name_server, delay_ms=25)
+    new_owner = move_nearest_server(lab, name_server, fleet)
     speaker, *listeners = start_applications(
         [
             fleet.add_phone(f"p{index}", start=False, wifi=lab.add_wifi(Nat.SYMMETRIC))
@@ -60,12 +78,34 @@ def test_former_address_of_a_server_gets_no_media(lab, listener_count):
     time.sleep(12)
     for listener in listeners:
         listener.wait_for_audio(speaker)
-    media_times_s = [
-        round(packet.time - start_time, 1)
-        for packet in new_owner.wired.read_capture()
-        if not packet.is_sent and len(packet.payload) > FRAME_SIZE
-    ]
-    assert media_times_s == []
+    assert list_media_times_s(new_owner, start_time) == []
+
+
+@pytest.mark.parametrize(
+    "has_resolved_name", [True, pytest.param(False, marks=pytest.mark.xfail(reason="ops10-7"))]
+)
+def test_failover_sends_no_media_to_the_former_address(lab, has_resolved_name):
+    name_server = NameServer(lab)
+    fleet = start_distant_fleet(lab, name_server, delay_ms=15)
+    caller = fleet.add_phone("p0", wifi=lab.add_wifi(Nat.SYMMETRIC))
+    caller.voice_padding_size = FRAME_SIZE
+    time.sleep(1)  # The caller resolves the names.
+    new_owner = move_nearest_server(lab, name_server, fleet)
+    start_time = time.monotonic()
+    callee = fleet.add_phone("p1", wifi=lab.add_wifi(Nat.SYMMETRIC))
+    if has_resolved_name:
+        caller.process.terminate()
+        caller.start()
+    time.sleep(6)
+    call = caller.start_call(callee)
+    time.sleep(3)
+    for path in caller.get_peer_status(callee)["paths"]:
+        for server in fleet.servers:
+            if path["role"] == "active" and path["remote"].startswith(f"{server.wired.ipv4}:"):
+                server.process.kill()
+    time.sleep(2)
+    call.wait_for_audio()
+    assert list_media_times_s(new_owner, start_time) == []
 
 
 @pytest.mark.parametrize(
@@ -81,4 +121,4 @@ def test_running_server_relays_at_its_new_address(lab, is_restarted):
     if is_restarted:
         server.process.terminate()
         server.start()
-    assert poll_until(lambda: can_call(alice, "bob"), timeout_s=45)
+    assert poll_until(lambda: can_call(alice, "bob"), timeout_s=30)

@@ -4,6 +4,7 @@ import shutil
 import time
 
 import pytest
+from groups_support import Application
 from operator_support import (
     can_call,
     create_pool,
@@ -31,6 +32,23 @@ def replace_bob(operator):
     replacement = operator.deploy_phone("bob", "replacement")
     replacement.start()
     return replacement
+
+
+def rebuild_pool_from_backup(operator, servers):
+    for server in servers:
+        server.process.kill()
+    operator.restore_backup()
+    new_servers = [operator.create_server(f"n{index}") for index in range(3)]
+    operator.check_command("pool", "add", "--no-wait", *map(format_server_option, new_servers))
+    for server in new_servers:
+        operator.deploy_server(server)
+    operator.check_command("pool", "remove", "--lost", *(server.name for server in servers))
+
+
+def restart_with_copied_map(operator, phone):
+    phone.process.terminate()
+    shutil.copy(operator.fleet_directory / "pool-map", phone.state_directory)
+    phone.start(wait_for="ready")
 
 
 @pytest.mark.parametrize(
@@ -73,6 +91,27 @@ def test_call_connects_when_the_first_link_comes_up(lab, is_replaced):
 
 
 @pytest.mark.parametrize(
+    "is_replaced", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-4"))]
+)
+def test_member_joins_a_group_on_a_mesh_when_it_comes_into_range(lab, is_replaced):
+    operator, _, alice, bob = start_connected_phones(lab)
+    if is_replaced:
+        bob.process.terminate()
+        bob = replace_bob(operator)
+    time.sleep(2)  # Alice downloads the map.
+    mesh = lab.add_mesh()
+    for phone in (alice, bob):
+        phone.process.terminate()
+        phone.add_links(wifi=None, lte=None, mesh=mesh, wired=None)
+    lab.fail_links(alice.lte, bob.wifi, bob.mesh)
+    owner, member = (Application(phone, wait_for=None) for phone in (alice, bob))
+    call = owner.run_request("open_group_call", members=["bob"])
+    time.sleep(4)
+    bob.mesh.restore()
+    assert poll_until(lambda: member.get_events("IncomingCall"), 20), owner.get_member_states(call)
+
+
+@pytest.mark.parametrize(
     "repeats_revocation", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-2"))]
 )
 def test_replacement_survives_a_rebuild_from_an_outdated_backup(lab, repeats_revocation):
@@ -81,18 +120,27 @@ def test_replacement_survives_a_rebuild_from_an_outdated_backup(lab, repeats_rev
     operator.create_backup()
     bob.process.kill()
     replacement = replace_bob(operator)
-    for server in servers:
-        server.process.kill()
-    operator.restore_backup()
-    new_servers = [operator.create_server(f"n{index}") for index in range(3)]
-    operator.check_command("pool", "add", "--no-wait", *map(format_server_option, new_servers))
-    for server in new_servers:
-        operator.deploy_server(server)
-    operator.check_command("pool", "remove", "--lost", *(server.name for server in servers))
+    rebuild_pool_from_backup(operator, servers)
     if repeats_revocation:
         operator.run_command("fleet", "revoke", "bob")
     for phone in (alice, replacement):
-        phone.process.terminate()
-        shutil.copy(operator.fleet_directory / "pool-map", phone.state_directory)
-        phone.start(wait_for="ready")
+        restart_with_copied_map(operator, phone)
     assert poll_until(lambda: can_call(alice, "bob"), timeout_s=5)
+
+
+@pytest.mark.parametrize(
+    "name", ["dave", pytest.param("carol", marks=pytest.mark.xfail(reason="ops10-9"))]
+)
+def test_phone_that_is_enrolled_after_a_rebuild_can_call(lab, name):
+    operator, servers, alice, _ = start_connected_phones(lab)
+    operator.create_backup()
+    operator.check_command("fleet", "enroll", "carol")
+    operator.check_command("fleet", "revoke", "carol")
+    time.sleep(2)  # Alice downloads the map.
+    rebuild_pool_from_backup(operator, servers)
+    restart_with_copied_map(operator, alice)
+    operator.check_command("pool", "sync")
+    operator.check_command("fleet", "enroll", name)
+    phone = operator.deploy_phone(name)
+    phone.start()
+    assert can_call(phone, "alice")
