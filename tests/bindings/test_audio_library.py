@@ -112,7 +112,7 @@ def test_call_in_another_format_ends(alice, bob, open_endpoint):
     call = caller.open_call("bob", deadline_s=2)
     session = audio.AudioSession(callee)
     session.add_call(callee.get_call(wait_for_event(callee, events.IncomingCall).call))
-    for _ in range(10):
+    for _ in range(4):  # The last of these ends the call, so a fifth could not be sent.
         call.send_frame(b"\xff")
     assert wait_for_event(caller, events.CallClosed).reason == "unsupported_format"
     with pytest.raises(ValueError, match="another Endpoint"):
