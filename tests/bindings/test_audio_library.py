@@ -190,6 +190,14 @@ def test_announcement_example_is_recorded(alice, bob, tmp_path):
     assert 0.7 < measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) < 1.8
 
 
+def test_announcement_example_fails_if_it_is_declined(alice, bob):
+    bob.start_up("--allow-caller=carol")
+    process = alice.start_application(BUILD_DIRECTORY / "examples/announce", "bob")
+    process.write_stdin(create_tone(400, 1.5, 16_000).tobytes())
+    process.close_stdin()
+    assert process.wait_for_exit() == 1
+
+
 def test_library_exports_exactly_the_header():
     command = ["nm", "--dynamic", "--defined-only", "--format=just-symbols", LIBRARY_PATH]
     symbols = subprocess.check_output(command, text=True).split()
