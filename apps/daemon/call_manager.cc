@@ -153,6 +153,7 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
   ConversationOptions options{.media = options_.answer_media,
                               .is_receive_only = options_.allowed_callers.empty()};
   options.media.rtp_port = stream->port;
+  stream->port->revoke_streams();
   const auto conversation = create_conversation(std::move(options), emit_);
   stream->conversation = conversation;
   conversation->add_incoming_call(call);

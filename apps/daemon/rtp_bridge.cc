@@ -93,6 +93,9 @@ class RtpPort::Sink final : public AudioSink {
   }
 
   Result<void> write_block(std::span<const float> samples) override {
+    if (port_->is_revoked_) {
+      return make_error(ErrorCode::kClosed, "another call has taken the RTP stream");
+    }
     RtpHeader header = port_->first_header_;
     header.has_marker = std::exchange(is_first_, false);
     header.sequence += port_->sent_count_++;
@@ -179,6 +182,7 @@ Result<RtpPort::Streams> RtpPort::open_streams() {
                                   get_addresses().listen.to_string()));
   }
   has_streams_ = true;
+  is_revoked_ = false;
   lock.unlock();
   const std::shared_ptr<RtpPort> lease(this, [owner = shared_from_this()](RtpPort* port) {
     const std::scoped_lock release_lock(port->mutex_);
