@@ -95,6 +95,8 @@ class EndpointCore {
   /// only that far. `late_frame_count` received frames were dropped, and count as late.
   void report_playout(CallId call, std::string_view speaker, Duration margin,
                       std::uint32_t late_frame_count);
+  /// Returns whether the call has ended, or `peer` has hung up and only its last frames remain.
+  [[nodiscard]] bool is_call_ending(CallId call, std::string_view peer) const;
   /// Returns the peer of an open call of two devices, else an empty name.
   [[nodiscard]] std::string_view get_call_peer(CallId call) const;
   /// Returns the bitrate, in bit/s, at which to encode the next frame; 0 if the call has no range.
