@@ -204,8 +204,9 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
 std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {
   if (!uses_audio(options_) && options_.answer_media.udp_bridge.empty()) {
     const auto crew_call = std::ranges::find_if(conversations_, [&](const auto& candidate) {
-      return candidate->can_merge(call.peer, call.options.label) &&
-             (candidate->has_media() || !permanent_conversation_);
+      return candidate->can_answer_bridge(call) ||
+             (candidate->can_merge(call.peer, call.options.label) &&
+              (candidate->has_media() || !permanent_conversation_));
     });
     return crew_call != conversations_.end() ? *crew_call : permanent_conversation_;
   }

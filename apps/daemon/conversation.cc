@@ -293,6 +293,11 @@ bool Conversation::can_merge(const std::string& peer, std::string_view label) co
          std::ranges::count(options_.peers, peer) > 0;
 }
 
+bool Conversation::can_answer_bridge(const IncomingCallEvent& call) const {
+  return !is_ending_ && answers_bridges() && !call.is_group && call.options.label == kBridgeLabel &&
+         std::ranges::count(options_.peers, call.peer) > 0;
+}
+
 void Conversation::adopt_call(CallId call, const Member& member) {
   members_[call] = member;
   if (!is_other_group(call)) {
@@ -490,8 +495,10 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     // The audio mixer removes copies itself, because it can choose among them until their playout.
     // A caller's bridge feeds no other call.
     const bool is_caller_bridge = member.label == kBridgeLabel && frame->speaker == member.peer;
-    if (member.is_group && !options_.media.udp_bridge.empty() && !is_caller_bridge &&
-        !copy_filter_.admit_frame(event.call, *frame, take_time)) {
+    const bool may_be_copy =
+        answers_bridges() ||
+        (member.is_group && !options_.media.udp_bridge.empty() && !is_caller_bridge);
+    if (may_be_copy && !copy_filter_.admit_frame(event.call, *frame, take_time)) {
       continue;
     }
     if (media_) {
@@ -757,7 +764,8 @@ bool Conversation::has_outgoing_call(const std::string& peer) const {
 }
 
 bool Conversation::sends_to(CallId call, const Member& member) const {
-  if (is_ending_ || member.is_outgoing || !is_outgoing()) {
+  // The peer's bridge may have only its own call, because its `up` has answered this device's.
+  if (is_ending_ || member.is_outgoing || !is_outgoing() || answers_bridges()) {
     return !is_ending_;
   }
   // A merged call only receives while this device has its own call to the same peer.
