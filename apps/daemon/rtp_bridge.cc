@@ -29,7 +29,7 @@ constexpr Duration kMaxPollDuration = milliseconds(20);
 constexpr Duration kMaxDatagramAge = milliseconds(100);
 /// Packets that are missed by more, because this process was stalled, are omitted: a burst of them
 /// would stay in the receiver's buffer as delay.
-constexpr Duration kMaxPacketLag = milliseconds(60);
+constexpr Duration kMaxPacketLag = milliseconds(140);
 /// The previous call plays its frames for at most one deadline.
 constexpr Duration kReleaseTimeout = kMaxFrameDeadline + std::chrono::seconds(1);
 

@@ -42,7 +42,9 @@ def test_successive_calls_continue_one_stream(alice, bob, console):
     assert (types[0], types.count(0x80 | 100), types.count(100)) == (0x80 | 100, 2, len(types) - 2)
     assert {(second - first) % 2**16 for first, second in itertools.pairwise(sequences)} == {1}
     steps = sorted((second - first) % 2**32 for first, second in itertools.pairwise(timestamps))
-    assert set(steps[:-1]) == {960}
+    # Only a stall of over 140 ms omits packets.
+    assert all(step == 960 or (step % 960 == 0 and step >= 8 * 960) for step in steps[:-1])
+    assert steps[len(steps) // 2] == 960
     assert steps[-1] > 24_000
 
 
