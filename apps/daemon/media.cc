@@ -7,6 +7,7 @@
 #include "audio_io/audio_file.h"
 #include "daemon/rtp_bridge.h"
 #include "daemon/udp_bridge.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
@@ -38,7 +39,8 @@ class AudioMedia final : public Media {
     for (const std::string& warning : warnings_) {
       observer.handle_media_warning(warning);
     }
-    engine_.start_playback(start_time);
+    // The loop's clock is ahead of the engine's by the time that the system was suspended.
+    engine_.start_playback(std::chrono::steady_clock::now() - (read_clock() - start_time));
     if (is_source_live_) {
       engine_.start_capture();
     }
