@@ -33,7 +33,7 @@ def test_files_play_in_both_directions(alice, bob, tmp_path, name, sample_rate, 
 def test_call_is_recorded_on_a_system_that_was_suspended(alice, bob, tmp_path):
     bob.start_up("--input", write_tone(tmp_path / "answer.wav", 1000, 1))
     output = tmp_path / "output.wav"
-    shift_boot_clock = ["unshare", "--time", "--fork", "--boottime=3600"]
+    shift_boot_clock = ["unshare", "--time", "--kill-child", "--boottime=3600"]
     command = [find_program("roamlink"), "call", "bob", "--duration=1.5", f"--output={output}"]
     alice.start_application(*shift_boot_clock, *command).wait_for_success()
     assert measure_tone_duration_s(output, 1000) > 0.5

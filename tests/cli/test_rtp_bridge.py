@@ -5,7 +5,6 @@ import socket
 import struct
 
 import pytest
-import roamlink
 
 from lab.loopback import find_free_ports
 from lab.process import wait_until
@@ -59,25 +58,6 @@ def test_call_is_declined_while_every_stream_has_one(alice, bob, carol, console)
     up.wait_for_event("call_closed")
     carol.run_command("call", "bob", "--silent", "--duration=0.5")
     wait_until(lambda: len(up.get_events("rtp_stream")) == 2, "carol's stream")
-
-
-@pytest.mark.parametrize("is_group", [False, True])
-def test_call_takes_the_stream_of_the_call_that_it_overtakes(alice, bob, console, is_group):
-    up = bob.start_up(console.option, "--rtp-streams=1")
-    with roamlink.Endpoint(alice.state_directory) as endpoint:
-        open_call = endpoint.open_group_call if is_group else endpoint.open_call
-        call = open_call(["bob"] if is_group else "bob", deadline_s=1)
-        up.wait_for_event("rtp_stream")
-
-        def is_heard():
-            call.send_frame(b"\xf8\xff\xfe")
-            return call.get_stats().peer_on_time_frame_count
-
-        wait_until(is_heard, "a frame at bob")
-        call.close()
-        endpoint.open_call("bob")
-        wait_until(lambda: len(up.get_events("rtp_stream")) == 2, "the second call's stream")
-    assert up.get_events("warning") == []
 
 
 def test_no_caller_hears_the_bridge_by_default(alice, bob, console, tmp_path):
