@@ -1,13 +1,13 @@
-"""A dual-stack link loses IPv4, and its speaker is silent for seconds although IPv6 works.
+"""A speaker on a dual-stack link is silent while its IPv4 is broken or slow, although IPv6 works.
 
-Expected (P2): audio resumes within 300 ms while one working path remains.
+Expected (P2): audio resumes within 300 ms while one path works and meets the deadline.
 """
 
 import time
 
 import pytest
 
-from lab import Fleet, Nat
+from lab import Fleet, LinkProfile, Nat
 from lab.services import NameServer
 
 MAX_GAP_MS = 300
@@ -59,3 +59,41 @@ def test_speaker_continues_over_ipv6_when_ipv4_fails(lab, listener_count):
 
 def test_speaker_continues_over_ipv4_when_ipv6_fails(lab):
     assert measure_gap_ms(lab, "ip6", listener_count=3) <= MAX_GAP_MS
+
+
+def add_dual_stack_wifi(lab, ipv4_delay_ms, ipv6_delay_ms):
+    """Return a Wi-Fi whose backhaul has a separate, symmetric delay for each family."""
+    network = lab.add_wifi(Nat.SYMMETRIC, ipv6=True)
+    router = network.router
+    ipv4_port, ipv6_port = router.wan_port, router.create_device("wan6")
+    ipv6_port.segment = ipv4_port.segment
+    ipv6_port.routes = [route for route in ipv4_port.routes if route.version == 6]
+    ipv4_port.routes = [route for route in ipv4_port.routes if route.version == 4]
+    ipv4_port.uplink = ipv4_port.downlink = LinkProfile(delay_ms=ipv4_delay_ms)
+    ipv6_port.uplink = ipv6_port.downlink = LinkProfile(delay_ms=ipv6_delay_ms)
+    router.run_script("""
+        ip link set wan6 up
+        ip -6 route replace ::/0 dev wan6
+        nft insert rule inet router forward iifname lan oifname wan6 accept
+    """)
+    lab.sandbox.configure_ports(ipv4_port, ipv6_port)
+    return network
+
+
+def measure_on_time_ratio(lab, **delays_ms):
+    fleet = start_dual_stack_fleet(lab)
+    speaker = fleet.add_phone("speaker", wifi=add_dual_stack_wifi(lab, **delays_ms))
+    call = speaker.start_call(fleet.add_phone("listener", lte=lab.add_lte(Nat.SYMMETRIC)))
+    time.sleep(20)
+    ratios = [stream.get_report(time.monotonic() - 5).on_time_ratio for stream in call.streams]
+    print(ratios)
+    return min(ratios)
+
+
+@pytest.mark.xfail(reason="core10-5", raises=AssertionError)
+def test_speaker_uses_ipv6_when_ipv4_is_too_slow(lab):
+    assert measure_on_time_ratio(lab, ipv4_delay_ms=80, ipv6_delay_ms=0) >= 0.95
+
+
+def test_speaker_uses_ipv4_when_ipv6_is_too_slow(lab):
+    assert measure_on_time_ratio(lab, ipv4_delay_ms=0, ipv6_delay_ms=80) >= 0.95
