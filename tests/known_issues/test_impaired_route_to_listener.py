@@ -11,22 +11,21 @@ import pytest
 from lab import LinkProfile, Nat
 
 MIN_ON_TIME_RATIO = 0.95
+CALL_COUNT = 4
+"""A timeout at the start of the fault moves some calls to another relay by chance."""
 RECOVERY_DURATION_S = 12
 """Longer than the 10 s after which a device accepts a higher base delay."""
 
 
 def delay_route(server, phone):
     """Add 80 ms from `server` to `phone`. Every other route stays as it is."""
-    port = server.create_device("detour")
+    device = f"to-{phone.name}"
+    port = server.create_device(device)
     port.segment = server.wired.port.segment
+    port.uplink = LinkProfile(delay_ms=80)
     server.sandbox.configure_ports(port)
     address = phone.lte.network.public_address
-    server.run_script(f"ip link set detour up; ip route add {address} dev detour")
-    # After one large step, a timeout sometimes moves the call to another relay.
-    for delay_ms in range(10, 90, 10):
-        port.uplink = LinkProfile(delay_ms=delay_ms)
-        server.sandbox.configure_ports(port)
-        time.sleep(0.1)
+    server.run_script(f"ip link set {device} up; ip route add {address} dev {device}")
 
 
 def add_route_loss(server, phone):
@@ -37,25 +36,34 @@ def add_route_loss(server, phone):
             numgen random mod 100 < 20 drop'""")
 
 
-def measure_on_time_ratio(lab, fleet, impair_route, is_relay_in_use):
+def start_relayed_stream(lab, fleet, index):
     speaker, listener = (
-        fleet.add_phone(name, lte=lab.add_lte(Nat.SYMMETRIC)) for name in ("speaker", "listener")
+        fleet.add_phone(f"{name}{index}", lte=lab.add_lte(Nat.SYMMETRIC))
+        for name in ("speaker", "listener")
     )
     stream = speaker.start_call(listener, is_talking=False).forward
     stream.sender.start_talking()
+    return stream
+
+
+def measure_on_time_ratio(lab, fleet, impair_route, is_relay_in_use):
+    """Return the lowest ratio of `CALL_COUNT` independent calls."""
+    streams = [start_relayed_stream(lab, fleet, index) for index in range(CALL_COUNT)]
     time.sleep(3)
-    paths = speaker.get_peer_status(listener)["paths"]
-    relay_ip = next(path["remote"] for path in paths if path["role"] == "active").split(":")[0]
-    server = next(
-        each for each in fleet.servers if (each.wired.ipv4 == relay_ip) == is_relay_in_use
-    )
-    impair_route(server, listener)
+    for stream in streams:
+        speaker, listener = stream.sender.host, stream.receiver.host
+        paths = speaker.get_peer_status(listener)["paths"]
+        relay_ip = next(path["remote"] for path in paths if path["role"] == "active").split(":")[0]
+        server = next(
+            each for each in fleet.servers if (each.wired.ipv4 == relay_ip) == is_relay_in_use
+        )
+        impair_route(server, listener)
     time.sleep(RECOVERY_DURATION_S)
     start_time = time.monotonic()
     time.sleep(6)
-    ratio = stream.get_report(start_time).on_time_ratio
-    print(f"on_time_ratio={ratio:.2f}")
-    return ratio
+    ratios = [round(stream.get_report(start_time).on_time_ratio, 2) for stream in streams]
+    print(f"on_time_ratios={ratios}")
+    return min(ratios)
 
 
 @pytest.mark.xfail(reason="core10-6", raises=AssertionError)
