@@ -257,7 +257,8 @@ bool Channel::Implementation::lacks_path(TimePoint now) const {
   // A link is down if no relay answers on it, and a direct path may still work.
   if (!is_talking(now) && !std::ranges::all_of(links_.get_snapshots(), is_down)) return false;
   const std::optional<call_core::PathSnapshot> path = sender_.find_primary(now);
-  return !path || !is_working(*path);
+  return !path || !is_working(*path) ||
+         (path->kind == call_core::PathKind::kRelayed && paths_.has_undeliverable_media());
 }
 
 call_core::Liveness::Demand Channel::Implementation::get_demand(TimePoint now) const {

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/random.h"
+#include "base/thread_object.h"
 
 namespace roamlink::call_core {
 namespace {
@@ -109,6 +110,7 @@ void PathSet::set_activity(Activity activity, Duration min_deadline, TimePoint n
     ledger_.suspend_links(now - kMaxRecentAnswerAge, now);
     demand_.suspension_time = now;
   }
+  if (activity != Activity::kTalking) undeliverable_time_ = kDistantPast;
   demand_.activity = activity;
   demand_.min_deadline = min_deadline;
 }
@@ -173,6 +175,9 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
       answer->send_time - report.unanswered.unanswered_age <= path->traffic->media_time;
   // Every other relay would need a proof too, and would start to wait for it later.
   const bool awaits_proof = answer->send_time < path->traffic->proof_end_time;
+  if (answer->has_media && !report.is_undeliverable) undeliverable_time_ = kDistantPast;
+  if (answer->has_media && report.is_undeliverable && !awaits_proof && path->id == demand_.primary)
+    undeliverable_time_ = now;
   if ((report.is_undeliverable && !awaits_proof) || metrics_.is_listener_overdue(*path, report)) {
     // In a pause, no later report would show that the relay has got its proof.
     if (demand_.has_media()) path->mark_suspect(now);
@@ -566,7 +571,7 @@ void PathSet::advance(TimePoint now) {
 TimePoint PathSet::get_next_timeout() const { return timeout_; }
 
 std::span<const PathSnapshot> PathSet::get_snapshots(TimePoint now) {
-  thread_local std::vector<PathSnapshot> snapshots;
+  auto& snapshots = get_thread_object<std::vector<PathSnapshot>>();
   snapshots.clear();
   for (const Path& path : table_.get_paths())
     snapshots.push_back(metrics_.make_snapshot(path, now));

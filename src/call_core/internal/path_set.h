@@ -87,8 +87,8 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] bool needs_report(PathId id, bool is_primary, TimePoint now) const;
   /// Returns the options of a probe. Its report must apply the limit that the media has.
   [[nodiscard]] FlowOptions get_probe_options() const {
-    return {.allows_long_timeout = demand_.min_deadline == Duration{} ||
-                                   demand_.min_deadline > kDefaultFrameDeadline};
+    return {.allows_long_timeout =
+                demand_.min_deadline == Duration{} || demand_.min_deadline > kDefaultFrameDeadline};
   }
   /// Opens the flow of a relayed path if needed. Returns nothing if that fails. `fan_out_relay` is
   /// set if the packet goes to that relay in a fan-out request.
@@ -134,6 +134,10 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::vector<PathStatus> get_statuses(TimePoint now) const;
   /// Returns when the peer, and not only a relay, last answered; or `kDistantPast`.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  /// Returns whether the relay of the primary could not deliver its media, and neither the peer nor
+  /// a report of other media has shown otherwise since. A probe names no connection, so a relay
+  /// reports it as deliverable also to a restarted peer.
+  [[nodiscard]] bool has_undeliverable_media() const { return undeliverable_time_ > answer_time_; }
   /// Returns when a relay last reported that it can deliver to the peer, or `kDistantPast`.
   [[nodiscard]] TimePoint get_relay_answer_time() const { return relay_answer_time_; }
   [[nodiscard]] const CandidateSet& get_peer_candidates() const {
@@ -172,6 +176,7 @@ class PathSet final : public FlowObserver {
   ChallengeTable challenges_;
   TimePoint answer_time_ = kDistantPast;
   TimePoint relay_answer_time_ = kDistantPast;
+  TimePoint undeliverable_time_ = kDistantPast;  ///< See `has_undeliverable_media`.
   bool has_long_deadline_ = false;
   TimePoint timeout_ = kNever;
 };

@@ -36,7 +36,9 @@ std::optional<RelayFlow::Answer> RelayFlow::handle_report(const FlowReport& repo
       std::find_if(first, end, [](const auto& logged) { return logged.packet.requests_report; });
   const auto echoed = request == end ? first : request;
 
-  Answer answer{.send_time = echoed->send_time, .fan_out_relay = echoed->packet.fan_out_relay};
+  Answer answer{.send_time = echoed->send_time,
+                .fan_out_relay = echoed->packet.fan_out_relay,
+                .has_media = echoed->packet.has_media};
   if (now - report_time_ < kLifetime) {  // Otherwise the relay may have restarted its count.
     answer.sent_count = echoed->number - answered_number_;
     const auto lost_count =

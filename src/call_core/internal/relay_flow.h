@@ -39,6 +39,7 @@ class RelayFlow {
     std::size_t sent_count = 0;  ///< Since the previous report's echo.
     std::size_t received_count = 0;
     std::optional<ServerId> fan_out_relay;  ///< Of the echoed packet.
+    bool has_media = false;                 ///< Likewise.
   };
 
   explicit RelayFlow(HopId hop) : hop_(hop) {}
