@@ -283,7 +283,15 @@ void Downlink::retransmit_voice(const Binding& failed_binding, const Context& co
 void Downlink::describe_links(const Packet& packet, const Context& context,
                               FlowReport& report) const {
   const TimePoint now = context.now;
-  report.listener = get_status(now);
+  // Without a status, the speaker judges the listener by the unanswered age, and tries another
+  // relay.
+  const auto is_silent = [&](const Binding* binding) {
+    return binding->hop->has_report_timed_out(now) || !is_deliverable(*binding, packet, now);
+  };
+  if (status_.is_congested || !packet.is_realtime() ||
+      !std::ranges::all_of(select_links(packet, context).selected, is_silent)) {
+    report.listener = get_status(now);
+  }
   report.is_undeliverable = std::ranges::none_of(context.bindings, [&](const Binding* binding) {
     return (packet.is_realtime() || binding->link == packet.delivery.link) &&
            is_deliverable(*binding, packet, now);

@@ -1,0 +1,76 @@
+// The relay answers the speaker, but the frames do not reach the listener.
+
+#include <gmock/gmock.h>
+
+#include "endpoint/local_network.h"
+#include "wire/packet_header.h"
+
+namespace roamlink::test {
+namespace {
+
+bool has_media(const RecordedDatagram& datagram) {
+  const auto header = decode_packet_header(datagram.payload);
+  return header && header->has_media;
+}
+
+class SilentListenerTest : public testing::Test {
+ protected:
+  SilentListenerTest() {
+    network.start_pool();
+    network.run_for(3s);
+  }
+
+  /// Drops the datagrams for bob that satisfy `predicate`.
+  void drop_datagrams(const std::function<bool(const RecordedDatagram&)>& predicate) {
+    network.modify_transit = [this, predicate](LocalNetwork::Transit& transit) {
+      if (transit.receiver == &bob && predicate(transit.datagram)) transit.datagram.payload.clear();
+    };
+  }
+
+  [[nodiscard]] std::vector<double> list_on_time_ratios() const {
+    std::vector<double> ratios;
+    for (const auto& event : alice.get_events<ReceptionReportEvent>())
+      ratios.push_back(event.on_time_ratio);
+    return ratios;
+  }
+
+  LocalNetwork network{{{LinkKind::kCellular, 50ms}}};
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+};
+
+TEST_F(SilentListenerTest, QuickRestartClosesTheCallWithinASecondAndAHalf) {
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 100);
+  network.restart_phone(bob);
+  for (int index = 0; index < 75 && alice.get_events<CallClosedEvent>().empty(); ++index)
+    network.talk(alice, call, 1);
+  EXPECT_THAT(
+      alice.get_events<CallClosedEvent>(),
+      testing::ElementsAre(testing::Field(&CallClosedEvent::reason, CloseReason::kPeerRestarted)));
+}
+
+TEST_F(SilentListenerTest, SpeakerLeavesARelayThatCannotReachTheListener) {
+  const CallId call = network.connect(alice, bob);
+  // The failures begin at each phase of the relay's requests for reports.
+  for (int index = 0; index < 12; ++index) {
+    network.talk(alice, call, 300 + index);
+    const auto last_media = std::ranges::find_if(
+        network.history.rbegin(), network.history.rend(), [&](const LocalNetwork::Transit& each) {
+          return each.receiver == &bob && has_media(each.datagram);
+        });
+    drop_datagrams([relay = last_media->datagram.route.remote](const RecordedDatagram& datagram) {
+      return datagram.route.remote == relay;
+    });
+    const auto previous_count = std::ssize(bob.deliveries);
+    network.talk(alice, call, 50);
+    drop_datagrams([](const RecordedDatagram&) { return false; });
+    const std::uint64_t sent_count =
+        bob.deliveries.back().sequence - bob.deliveries.at(previous_count - 1).sequence;
+    EXPECT_LE(sent_count - (bob.deliveries.size() - previous_count), 15) << index;
+    EXPECT_GE(sent_count, 45) << index;
+  }
+}
+
+}  // namespace
+}  // namespace roamlink::test
