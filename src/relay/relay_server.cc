@@ -51,7 +51,9 @@ void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoin
   forwarding_keys_.clear();
   bindings_.remove_revoked(*pool_map_);
   flows_.remove_revoked(*pool_map_);
-  if (!has_same_servers) request_proofs(bindings_.list_addresses(), now);
+  if (has_same_servers) return;
+  leases_.clear();
+  request_proofs(bindings_.list_addresses(), now);
 }
 
 void RelayServer::request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now) {
@@ -101,6 +103,10 @@ std::optional<RelayOutput> RelayServer::poll_datagram(TimePoint now) {
 
 void RelayServer::advance(TimePoint now) {
   while (const auto address = proof_rounds_.poll_recipient(now)) send_proof_request(*address, now);
+  if (now >= lease_time_) {
+    lease_time_ = kNever;
+    for (auto& [key, lease] : leases_) renew_lease(key.first, lease, now);
+  }
   if (now < sweep_time_) return;
   bindings_.remove_expired(now);
   hold_queue_.remove_expired(now);
@@ -112,7 +118,7 @@ void RelayServer::advance(TimePoint now) {
 }
 
 TimePoint RelayServer::get_next_timeout() const {
-  return std::min(sweep_time_, proof_rounds_.get_next_timeout());
+  return std::min({sweep_time_, lease_time_, proof_rounds_.get_next_timeout()});
 }
 
 RelayStats RelayServer::get_stats() const {
@@ -140,8 +146,9 @@ const SymmetricKey* RelayServer::authenticate_sender(std::uint32_t serial, ByteV
 }
 
 void RelayServer::handle_request(const ForwardRequest& request, const Input& input) {
-  if (authenticate_sender(request.sender_serial, input.datagram) != nullptr)
-    accept_packet(request, input);
+  if (authenticate_sender(request.sender_serial, input.datagram) == nullptr) return;
+  if (request.sender_serial == kRelaySerial) return handle_lease_message(request, input);
+  accept_packet(request, input);
 }
 
 void RelayServer::accept_packet(const ForwardRequest& request, const Input& input) {

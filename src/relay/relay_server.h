@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -17,6 +18,7 @@
 #include "relay/fan_out_replay_filter.h"
 #include "relay/flow_table.h"
 #include "relay/hold_queue.h"
+#include "relay/relay_lease.h"
 #include "relay/relay_types.h"
 #include "relay/send_queue.h"
 #include "wire/stun_responder.h"
@@ -71,6 +73,8 @@ class RelayServer final : private Downlink::Output {
 
  private:
   static constexpr Duration kSweepInterval = 5s;
+  /// No certificate has this serial, so only servers have its forwarding key.
+  static constexpr std::uint32_t kRelaySerial = 0;
 
   struct Input {
     const UdpFlow& flow;
@@ -110,8 +114,20 @@ class RelayServer final : private Downlink::Output {
   void copy_to_flows(const FanOutRequest& request, const SymmetricKey& key, const Input& input);
   /// Returns whether `request` is for this relay and is no replay, and counts it otherwise.
   bool accept_fan_out(const FanOutRequest& request);
+  /// Returns null if `server` has no address in the family of the fan-out request `input`.
+  RelayLease* open_lease(ServerId server, const Input& input);
+  /// Any `traffic_class` but `kCheck` is media, which waits for a lease.
   void send_to_relay(ServerId server, std::uint32_t sender_serial, TrafficClass traffic_class,
-                     ByteView datagram, const Input& input);
+                     ByteView datagram, LimitExtension extension, const Input& input);
+  /// Returns false if `lease` allows no media.
+  bool send_leased_media(RelayLease& lease, std::uint32_t sender_serial, ByteView datagram,
+                         LimitExtension extension, TimePoint arrival_time, TimePoint now);
+  /// Sends the challenge of `lease` if it is due, and schedules the next.
+  void renew_lease(ServerId server, RelayLease& lease, TimePoint now);
+  void send_lease_message(const ForwardRequest& request, const UdpFlow& flow,
+                          TimePoint arrival_time);
+  /// Handles the challenge or response in an authentic `request` of another relay.
+  void handle_lease_message(ForwardRequest request, const Input& input);
   /// Sends `request`, which is one copy of a fan-out, to the relay of `server`.
   void pass_to_relay(ServerId server, const ForwardRequest& request, const SymmetricKey& key,
                      const Input& input);
@@ -150,6 +166,8 @@ class RelayServer final : private Downlink::Output {
   FlowTable flows_;
   absl::flat_hash_map<DeviceId, Downlink> downlinks_;
   Downlink unbound_downlink_;  ///< Stands in for every listener without a binding.
+  std::map<std::pair<ServerId, AddressFamily>, RelayLease> leases_;
+  TimePoint lease_time_ = kNever;  ///< No challenge of `leases_` is due before.
   HoldQueue hold_queue_;
   SendQueue send_queue_;
   Duration wall_clock_offset_{};

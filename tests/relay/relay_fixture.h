@@ -101,6 +101,26 @@ class RelayFixture : public ::testing::Test {
     return sent;
   }
 
+  /// Answers the challenges of other relays in `sent`, as those would. Returns the other datagrams,
+  /// and those that the answers release.
+  std::vector<SentDatagram> answer_relay_challenges(const std::vector<SentDatagram>& sent) {
+    std::vector<SentDatagram> others;
+    for (const SentDatagram& datagram : sent) {
+      std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
+      auto* request = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
+      if (request == nullptr || request->sender_serial != 0) {
+        others.push_back(datagram);
+        continue;
+      }
+      Bytes response(request->packet.begin(), request->packet.end());
+      response.front() = 2;
+      request->packet = response;
+      const Bytes reply = seal_message(*request, derive_forwarding_key(identity_.pool_secret, 0));
+      std::ranges::copy(exchange_datagram(datagram.flow.remote, reply), std::back_inserter(others));
+    }
+    return others;
+  }
+
   /// Sends the member's next bind request and keeps the cookie of the response.
   std::vector<SentDatagram> send_bind_request(Member& member) {
     auto sent = exchange_datagram(member.address, create_bind_request(member));

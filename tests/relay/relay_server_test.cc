@@ -36,7 +36,8 @@ TEST_F(RelayServerTest, FansOutOnceAndOnlyToProvenRoutes) {
 }
 
 TEST_F(RelayServerTest, PassesCopiesToOtherRelaysInTheSendersName) {
-  const std::vector<SentDatagram> sent = fan_out({BindingId{1}, BindingId{2}}, {}, ServerId{1});
+  const std::vector<SentDatagram> sent =
+      answer_relay_challenges(fan_out({BindingId{1}, BindingId{2}}, {}, ServerId{1}));
   ASSERT_THAT(sent, SizeIs(2));
   EXPECT_EQ(sent[1].flow.remote, parse_address("192.0.2.2:7401"));
   EXPECT_EQ(decode_as<ForwardRequest>(sent[1]).sender_serial, alice_.request.serial);
