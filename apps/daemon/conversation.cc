@@ -11,6 +11,7 @@
 #include "audio/opus_codec.h"
 #include "daemon/bridge_socket.h"
 #include "platform/control/protocol.h"
+#include "platform/driver/endpoint_driver.h"
 #include "platform/io/clock.h"
 #include "platform/state/file_io.h"
 
@@ -507,12 +508,10 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
 bool Conversation::check_frame_format(CallId call, const Frame& frame) {
   Member& member = members_.at(call);
   FrameFormatChecker& checker = member.formats[frame.speaker];
-  if (checker.get_foreign_format()) {
-    return false;
-  }
+  const bool was_foreign = checker.get_foreign_format().has_value();
   const bool is_playable = checker.check_frame(frame.payload);
   const std::optional<ForeignFormat> format = checker.get_foreign_format();
-  if (!format) {
+  if (!format || was_foreign) {
     return is_playable;
   }
   if (member.is_outgoing && member.is_group) {
@@ -830,6 +829,17 @@ void Conversation::send_frame(ByteView payload, FrameOptions options) {
     }
   }
   update_bitrate();
+}
+
+void Conversation::handle_playout_report(const PlayoutReport& report) {
+  if (!has_call(report.call)) {
+    return;  // The conversation that has the call reports on it.
+  }
+  EndpointDriver::get_driver(context_.endpoint)
+      .get_core()
+      .update_core([&](EndpointCore& core, TimePoint /*now*/) {
+        core.report_playout(report.call, report.speaker, report.margin, report.late_frame_count);
+      });
 }
 
 void Conversation::handle_input_end() {
