@@ -72,6 +72,11 @@ void CallManager::disconnect_groups() {
   for (const auto& conversation : conversations_) {
     conversation->disconnect_groups();
   }
+  for (const auto& [call, deferred] : std::exchange(deferred_calls_, {})) {
+    if (std::get<IncomingCallEvent>(deferred.front()).is_group) {
+      (void)context_.endpoint.get_group_call(call).disconnect();
+    }
+  }
   // Endpoint::poll_event would take transfer failures, which must repeat at the next start.
   BlockingEventQueue& events =
       EndpointDriver::get_driver(context_.endpoint).get_core().get_events();

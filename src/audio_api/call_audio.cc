@@ -21,6 +21,8 @@ constexpr Duration kMaxLiveBlockDuration = milliseconds(100);
 /// The longest bursts of blocks. A lag of the capture counts against the deadline, so a pause of
 /// the input must not pass for one.
 constexpr Duration kMaxCaptureLag = milliseconds(70);
+/// A microphone delivers its samples in periods of up to this.
+constexpr Duration kMaxBacklogError = milliseconds(40);
 
 void sleep_until(TimePoint time) { std::this_thread::sleep_for(time - read_clock()); }
 
@@ -82,13 +84,21 @@ void CallAudio::handle_closure(CallId call) {
 }
 
 void CallAudio::write_samples(std::span<const std::int16_t> samples) {
-  if (to_duration(samples.size(), sample_rate_) > kMaxLiveBlockDuration) {
+  const Duration duration = to_duration(samples.size(), sample_rate_);
+  std::unique_lock lock(capture_mutex_);
+  if (duration > kMaxLiveBlockDuration && !is_backlog(duration)) {
+    lock.unlock();
     write_recording(samples);
   } else if (!samples.empty()) {
-    const std::scoped_lock lock(capture_mutex_);
-    capture_block(samples, /*is_live=*/true);
+    capture_block(samples, /*is_live=*/true).has_live_block = true;
     send_frames(/*ends_talkspurt=*/false);
   }
+}
+
+bool CallAudio::is_backlog(Duration duration) const {
+  const auto end_time =
+      talkspurt_ && talkspurt_->has_live_block ? talkspurt_->clock.get_end_time() : std::nullopt;
+  return end_time && std::chrono::abs(read_clock() - *end_time - duration) <= kMaxBacklogError;
 }
 
 void CallAudio::write_recording(std::span<const std::int16_t> samples) {
@@ -103,7 +113,7 @@ void CallAudio::write_recording(std::span<const std::int16_t> samples) {
       sleep_until(*start_time + to_duration(block.size(), sample_rate_));
       lock.lock();
     }
-    capture_block(block, /*is_live=*/true);
+    capture_block(block, /*is_live=*/true).has_live_block = false;
     send_frames(/*ends_talkspurt=*/false);
   }
 }
@@ -121,7 +131,8 @@ void CallAudio::end_talkspurt() {
   talkspurt_.reset();
 }
 
-void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_live) {
+CallAudio::Talkspurt& CallAudio::capture_block(std::span<const std::int16_t> samples,
+                                               bool is_live) {
   if (!talkspurt_) {
     talkspurt_.emplace(
         Talkspurt{Resampler(sample_rate_, kSampleRate), SampleClock(kMaxCaptureLag)});
@@ -138,6 +149,7 @@ void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_liv
   talkspurt_->resampler.convert_samples(input, resampled);
   talkspurt_->assembler.add_samples(
       resampled, talkspurt_->clock.date_block(duration, latest_start_time) + duration);
+  return *talkspurt_;
 }
 
 void CallAudio::send_frames(bool ends_talkspurt) {

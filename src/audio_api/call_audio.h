@@ -53,15 +53,19 @@ class CallAudio final : private SessionPlayout {
     Resampler resampler;
     SampleClock clock;
     FrameAssembler assembler;
+    bool has_live_block = false;  ///< The last block came from a microphone.
   };
 
   explicit CallAudio(std::uint32_t sample_rate);
   void handle_closure(CallId call) override;
+  /// Returns whether a long block is what the microphone has captured since the last one, during a
+  /// stall of the application. Precondition: `capture_mutex_` is locked.
+  [[nodiscard]] bool is_backlog(Duration duration) const;
   /// Sends each block of 20 ms at its time, and holds `capture_mutex_` only meanwhile.
   void write_recording(std::span<const std::int16_t> samples);
   /// Unless `is_live`, the block follows its predecessor, also into the future.
   /// Precondition: `capture_mutex_` is locked.
-  void capture_block(std::span<const std::int16_t> samples, bool is_live);
+  Talkspurt& capture_block(std::span<const std::int16_t> samples, bool is_live);
   /// Sends each complete frame at its capture time. Precondition: `capture_mutex_` is locked.
   void send_frames(bool ends_talkspurt);
 

@@ -46,6 +46,7 @@ class FakeCall final : public AudioCall {
 
   void send_frame(ByteView payload, const FrameOptions& options) override {
     peer_.sent_frames.push_back({.sequence = peer_.sent_frames.size(),
+                                 .age = options.age,
                                  .payload = Bytes(payload.begin(), payload.end()),
                                  .deadline = 1h,
                                  .ends_talkspurt = options.ends_talkspurt});
@@ -117,6 +118,22 @@ TEST(CallAudioTest, SendsARecordingInRealTime) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   audio->write_samples(std::vector<std::int16_t>(10 * kFrameSampleCount));
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 9 * kFrameDuration);
+}
+
+TEST(CallAudioTest, SendsAMicrophonesBacklogWithItsAge) {
+  // The test's own thread may be descheduled between its reading of the clock and the session's.
+  Duration max_age{};
+  for (int attempt = 0; attempt < 10 && max_age < 150ms; ++attempt) {
+    FakePeer peer;
+    const auto audio = create_audio({&peer});
+    const TimePoint start_time = read_clock();
+    audio->write_samples(std::vector<std::int16_t>(kFrameSampleCount));
+    std::this_thread::sleep_for(200ms);
+    audio->write_samples(std::vector<std::int16_t>(
+        std::chrono::floor<SampleCount>(read_clock() - start_time).count()));
+    max_age = peer.sent_frames.at(1).age;
+  }
+  EXPECT_GE(max_age, 150ms);
 }
 
 TEST(CallAudioTest, EncodesAtTheLowestTargetOfTheCallsThatItSendsTo) {
