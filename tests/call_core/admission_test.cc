@@ -71,6 +71,15 @@ TEST_F(AdmissionTest, RetriesAfterASecondOrTwoAndThenLater) {
   EXPECT_EQ(talk_for(1900ms, 1), 95);
 }
 
+TEST_F(AdmissionTest, NoRefusalAboveLowPriorityExceedsFiveSeconds) {
+  TimePoint start_time = now_;
+  for (int index = 0; index < 10'000; ++index) {
+    talk_for(20ms, kMinLevel);
+    if (admission_.has_new_refusal()) start_time = now_;
+    ASSERT_LE(now_ - start_time, 5s);
+  }
+}
+
 TEST_F(AdmissionTest, EndsARefusalWithAPauseOrAMove) {
   EXPECT_GT(talk_for(1500ms, kMinLevel), 0);
   now_ += 200ms;

@@ -120,6 +120,33 @@ TEST(ElasticCallTest, LastingQueueRefusesTheRestOfTheTalkspurtAndCountsIt) {
   EXPECT_EQ(fixture.bob.deliveries.size(), delivery_count + 50);
 }
 
+TEST(ElasticCallTest, TalkspurtThatIsRefusedFromItsFirstFrameRaisesItsOwnEvent) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  for (int index = 0; fixture.alice.get_events<TalkspurtRefusedEvent>().empty(); ++index) {
+    ASSERT_LT(index, 200);
+    fixture.talk(1, 2ms);
+  }
+  fixture.network.run_for(200ms);
+  fixture.talk(1);
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(2));
+}
+
+TEST(ElasticCallTest, RefusalEndsWhenTheSpeakersLinkGetsANewAddress) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  fixture.talk(70, 1500us);
+  ASSERT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(1));
+  fixture.network.segments[0].delay = 30ms;
+  fixture.talk(25);
+  fixture.alice.host_number += 100;
+  fixture.network.add_link(fixture.alice, LinkId{0});
+  fixture.talk(25);
+  fixture.bob.deliveries.clear();
+  fixture.talk(50);
+  EXPECT_GE(fixture.bob.deliveries.size(), 49);
+}
+
 TEST(ElasticCallTest, OnlyLowPriorityIsRefusedForAQueueThatItsDeadlineTolerates) {
   for (const CallPriority priority : {CallPriority::kLow, CallPriority::kNormal}) {
     ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, priority);

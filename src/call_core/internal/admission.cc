@@ -20,10 +20,11 @@ constexpr double kEstablishedRefusalRate = 5;
 // A first frame bears the risk of this time, so that a known shortage usually refuses it at once.
 constexpr Duration kFirstFrameExposure = 100ms;
 // Most shortages are brief, so a talkspurt's first refusal is too. Each further one doubles it,
-// and a low priority starts at the longest.
+// and a low priority has a longer one from the start.
 // One queue refuses many talkspurts at once, so each lasts up to twice as long at random.
 constexpr Duration kMinRefusalDuration = 1s;
-constexpr Duration kMaxRefusalDuration = 4s;
+constexpr Duration kMaxRefusalDuration = 2500ms;
+constexpr Duration kLowPriorityRefusalDuration = 4s;
 
 float draw_unit(RandomSource& random) {
   return static_cast<float>(generate_random<std::uint16_t>(random)) / (UINT16_MAX + 1);
@@ -43,6 +44,7 @@ double get_shortage(float level, CallPriority priority) {
 bool Admission::admit_frame(float level, CallPriority priority, RandomSource& random,
                             TimePoint now) {
   const Duration interval = now - std::exchange(frame_time_, now);
+  has_new_refusal_ = false;
   if (interval >= kMinPause) refusal_duration_ = {};
   const bool is_first = interval >= kMinPause || now >= refusal_end_time_;
   if (is_first) {
@@ -56,8 +58,11 @@ bool Admission::admit_frame(float level, CallPriority priority, RandomSource& ra
       now - talkspurt_time_ < kMaxNewTalkspurtAge ? kNewRefusalRate : kEstablishedRefusalRate;
   const Duration exposure = is_first ? kFirstFrameExposure : interval;
   if (draw_unit(random) >= shortage * rate * to_seconds(exposure)) return true;
-  if (priority == CallPriority::kLow) refusal_duration_ = kMaxRefusalDuration;
-  refusal_duration_ = std::clamp(2 * refusal_duration_, kMinRefusalDuration, kMaxRefusalDuration);
+  has_new_refusal_ = true;
+  refusal_duration_ =
+      priority == CallPriority::kLow
+          ? kLowPriorityRefusalDuration
+          : std::clamp(2 * refusal_duration_, kMinRefusalDuration, kMaxRefusalDuration);
   refusal_end_time_ =
       now + std::chrono::duration_cast<Duration>((1 + draw_unit(random)) * refusal_duration_);
   return false;

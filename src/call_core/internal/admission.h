@@ -15,7 +15,9 @@ class Admission {
   /// Returns whether the frame that is submitted at `now`, on a path of `level`, may be sent.
   [[nodiscard]] bool admit_frame(float level, CallPriority priority, RandomSource& random,
                                  TimePoint now);
-  /// Ends a refusal, because the call has moved to another link.
+  /// Returns whether a refusal has begun with the last frame.
+  [[nodiscard]] bool has_new_refusal() const { return has_new_refusal_; }
+  /// Ends a refusal, because either end of the call has moved to another network.
   void end_refusal();
 
  private:
@@ -23,6 +25,7 @@ class Admission {
   TimePoint talkspurt_time_ = kDistantPast;  ///< Or the end of the talkspurt's last refusal.
   TimePoint refusal_end_time_ = kNever;      ///< `kNever` unless the talkspurt is refused.
   Duration refusal_duration_{};              ///< The least of the talkspurt's last refusal.
+  bool has_new_refusal_ = false;
 };
 
 }  // namespace roamlink::call_core

@@ -76,7 +76,9 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   float level = 0;
   bool tolerates_queue = false;
   if (primary && tuning_.refuses_talkspurts) {
-    const std::pair conditions(primary->link, context.options.deadline);
+    const Conditions conditions{primary->link, primary->remote_link,
+                                links_.get_monitor(primary->link).get_move_time(),
+                                paths_.get_peer_candidates().version, context.options.deadline};
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
     // Where few devices share the queue, a call yields only if its own frames would be late.
     tolerates_queue =
@@ -87,9 +89,9 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   }
   const CallPriority priority =
       tolerates_queue ? CallPriority::kEmergency : context.options.priority;
-  if (!stream.admission.admit_frame(level, priority, context.random, now)) return false;
-  call.rate.end_refusal();
-  return true;
+  const bool is_admitted = stream.admission.admit_frame(level, priority, context.random, now);
+  if (is_admitted || stream.admission.has_new_refusal()) call.rate.end_refusal();
+  return is_admitted;
 }
 
 float FrameSender::get_share(TimePoint now) const { return get_share(find_primary(now), now); }

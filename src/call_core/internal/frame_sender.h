@@ -37,13 +37,23 @@ class FrameSender {
  private:
   using FrameList = absl::InlinedVector<const PendingFrame*, 8>;
 
+  /// What a refusal depends on. Any change ends it.
+  struct Conditions {
+    LinkId link{};
+    std::optional<LinkId> remote_link;
+    TimePoint move_time;             ///< Of `link`.
+    std::uint64_t peer_version = 0;  ///< Of the peer's candidates.
+    Duration deadline{};
+
+    friend bool operator==(const Conditions&, const Conditions&) = default;
+  };
+
   /// The state of a call on which this end has submitted a frame.
   struct Stream {
     CallId call{};
     Admission admission;
     PacketHistory history;
-    /// The link of the primary and the deadline at the last frame. A change ends a refusal.
-    std::pair<LinkId, Duration> conditions;
+    Conditions conditions;  ///< At the last frame.
   };
 
   [[nodiscard]] Stream& get_stream(CallId call);
