@@ -49,8 +49,8 @@ constexpr std::uint8_t kLocalRepeatCount = 2;
 /// In the order of preference.
 enum class Health : std::uint8_t {
   kTimely,
-  kShortage,
   kMarginal,
+  kShortage,
   kSlow,
   kUnshared,  ///< Direct, for a listener of a group whom a fan-out can serve.
   kSpeculative,
@@ -138,7 +138,7 @@ class PathSelection {
       return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
-                         get_health(*current) <= Health::kShortage;
+                         get_health(*current) == Health::kTimely;
     // Base delays are no more exact than the jitter, and a change of relays costs a handover.
     const Duration error = current->kind == PathKind::kRelayed ? current->jitter : Duration{};
     const Duration margin = is_held ? kMaxFrameDeadline : std::max(kSwitchMargin, error);
@@ -245,8 +245,11 @@ class PathSelection {
     if (needs_.prefers_fan_out && path.kind == PathKind::kDirect && has_relayed_slack_)
       return Health::kUnshared;
     if (get_slack(path, needs_) < Duration{}) return Health::kSlow;
-    if (is_marginal(path)) return Health::kMarginal;
-    return path.has_shortage && needs_.has_low_priority ? Health::kShortage : Health::kTimely;
+    // Admission may refuse a talkspurt on such a path, so any timely path with room is better.
+    if ((path.has_shortage || path.level < 0) &&
+        (path.kind != PathKind::kLocal || needs_.has_low_priority))
+      return Health::kShortage;
+    return is_marginal(path) ? Health::kMarginal : Health::kTimely;
   }
 
   /// Returns whether `path` may be late while another is faster, whatever that one costs.
@@ -430,10 +433,11 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
-  // only looks like one.
-  const bool has_queue = ((is_scarce(primary) && needs.has_met_queue) ||
-                          (primary.is_congested && primary.has_full_link)) &&
-                         kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
+  // only looks like one, but causes no shortage.
+  const bool has_queue =
+      ((is_scarce(primary) && needs.has_met_queue) ||
+       (primary.is_congested && primary.has_full_link)) &&
+      (primary.level < 0 || kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay);
   if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
@@ -478,7 +482,7 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   if (needs.has_failed_over || (changes_link && suspect_time != kNever))
     add_faster_copy(selection, *primary, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
-  const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
+  const bool lacks_room = needs.has_failed_over || is_scarce(*primary) || needs.has_met_queue;
   if ((lacks_room && primary->state != PathState::kSuspect) || changes_link ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
