@@ -507,7 +507,7 @@ double FileCongestionController::get_crowd_weight() const {
 
 double FileCongestionController::get_tolerated_stall_delay() const {
   const double delay = meter_.get_stall_delay();
-  if (conditions_.is_link_shared || is_link_slow()) return 0;
+  if (is_link_slow()) return 0;
   if (conditions_.serves_calls)
     return kCallStallRatio * std::max(delay - FileQueueMeter::kMinRadioStallDelay, 0.0);
   return conditions_.has_own_queue ? delay : kSharedStallRatio * delay;
@@ -520,11 +520,11 @@ double FileCongestionController::get_stall_count() const {
 }
 
 bool FileCongestionController::needs_headroom(TimePoint now) const {
-  if (conditions_.is_link_shared) return true;
   // A full link is noisy too, and a fast sender may be what fills it.
   const bool is_noisy =
       setting_.rate < kMaxTolerantRate && meter_.get_noise_delay() > meter_.get_threshold() / 2;
-  return conditions_.serves_calls && !is_noisy && now - meter_.get_stall_time() > kStallMemory;
+  return (conditions_.serves_calls || conditions_.is_link_shared) && !is_noisy &&
+         now - meter_.get_stall_time() > kStallMemory;
 }
 
 double FileCongestionController::get_move_headroom_duration() const {
@@ -545,9 +545,10 @@ double FileCongestionController::get_threshold() const {
   // Without voice of its own, a device would not notice that calls lack capacity.
   if (!conditions_.serves_calls && !conditions_.has_own_queue) noise_ratio *= kSharedStallRatio;
   // On a slow link, the noise is the transmission of other packets.
-  if (conditions_.is_link_shared || is_link_slow()) noise_ratio = 0;
+  if (is_link_slow()) noise_ratio = 0;
   const double noise_delay =
-      std::max(meter_.get_noise_delay(), conditions_.serves_calls ? kMinCallNoiseDelay : 0);
+      std::max(meter_.get_noise_delay(),
+               conditions_.serves_calls && !conditions_.is_link_shared ? kMinCallNoiseDelay : 0);
   return meter_.get_threshold() + extra_queue_delay_ + noise_ratio * noise_delay;
 }
 

@@ -151,8 +151,8 @@ std::optional<double> FileChannel::get_max_rate(const Option& option, Duration s
   const LinkId link = option.path.local_link;
   const std::optional<double> allowance = links_.find_snapshot(link)->uplink.file_bytes_per_s;
   const auto path_count = static_cast<double>(links_.get_file_paths(link).get_path_count(now));
-  // The queue may be at the peer, which the allowance of the local link does not show.
-  if (option.is_congested && silence < kMaxTalkPause)
+  // The shortage may be at the peer, which the allowance of the local link does not show.
+  if (option.has_shortage && silence < kMaxTalkPause)
     return FileAllowance::kMinBytesPerS / path_count;
   if (option.is_local || !allowance) return std::nullopt;
   return *allowance / path_count;
