@@ -39,7 +39,7 @@ enum Field : unsigned {
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
 constexpr unsigned kKnownFieldCount = 24;
 
-enum LinkStatusFlag : unsigned { kIsCongested = 1, kHasCopyStandby = 2 };
+enum LinkStatusFlag : unsigned { kIsCongested = 1, kHasCopyStandby = 2, kIsContended = 4 };
 constexpr std::size_t kLinkStatusSize = 6;
 
 // A frame starts with a varint that holds these flags below the call number.
@@ -83,7 +83,8 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
 
 void encode_link_status(const ListenerStatus& status, ByteWriter& writer) {
   writer.write(select_bit(status.downlink.is_congested, kIsCongested) |
-                   select_bit(status.downlink.has_copy_standby, kHasCopyStandby),
+                   select_bit(status.downlink.has_copy_standby, kHasCopyStandby) |
+                   select_bit(status.downlink.is_contended, kIsContended),
                1);
   write_downlink_values(status.downlink, writer);
   writer.write(status.arrival_links);
@@ -91,7 +92,8 @@ void encode_link_status(const ListenerStatus& status, ByteWriter& writer) {
 
 ListenerStatus decode_link_status(ByteReader& reader) {
   const unsigned flags = reader.read<std::uint8_t>();
-  return {read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0),
+  return {read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0,
+                               (flags & kIsContended) != 0),
           reader.read<LinkMask>()};
 }
 

@@ -105,7 +105,16 @@ TEST_F(LinkMonitorTest, AnswersARequestAtOnceAndOtherMediaWithin200Ms) {
   EXPECT_FALSE(reports_[1].is_overdue);
 }
 
+TEST_F(LinkMonitorTest, BacklogOfAnUncontendedLinkEndsWithItsQueue) {
+  receive_flow_reports(1s, 0ms);
+  receive_flow_reports(2s, 200ms);
+  ASSERT_GT(get_snapshot().backlog, 150ms);
+  receive_flow_reports(120ms, 0ms);
+  EXPECT_EQ(get_snapshot().backlog, 0ms);
+}
+
 TEST_F(LinkMonitorTest, BacklogOutlastsItsQueueAndHalvesEveryTwoSeconds) {
+  monitor_.set_in_crew(true, now_);
   receive_flow_reports(1s, 0ms);
   EXPECT_EQ(get_snapshot().backlog, 0ms);
   receive_flow_reports(200ms, 200ms);

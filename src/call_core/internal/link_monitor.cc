@@ -69,6 +69,9 @@ LinkMonitor::LinkMonitor(const LocalLink& link) : link_(link), backlog_(kBacklog
 void LinkMonitor::update_backlog(Duration round_trip_queue, TimePoint now) {
   const LinkLimit up = uplink_.get_limit(now);
   const LinkLimit down = downlink_.get_limit(now);
+  // Only on a contended link is a queue that has ended likely to return.
+  if (!up.is_contended && !down.is_contended && !up.is_congested && !down.is_congested)
+    backlog_ = DecayingPeak(kBacklogHalfLife);
   backlog_.add_sample(std::max(round_trip_queue - up.threshold - down.threshold,
                                up.get_excess() + down.get_excess()),
                       now);
@@ -125,7 +128,9 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   const TimePoint send_time = expand_hop_time(report.echo, now);
   Uplink& uplink = ensure_uplink(relay, now);
   const bool is_first = uplink.min_rtt == Duration::max();
-  uplink.report_time = now;
+  const Duration packet_interval =
+      std::min(kAssumedPacketInterval, (now - std::exchange(uplink.report_time, now)) /
+                                           static_cast<int>(std::max<std::size_t>(sent_count, 1)));
   if (report.source) check_source(uplink, *report.source, now);
   uplink.min_rtt = std::min(uplink.min_rtt, now - send_time);
 
@@ -138,7 +143,7 @@ void LinkMonitor::handle_flow_report(ServerId relay, const FlowReport& report, b
   for (std::size_t age = report.transit_differences.size(); age > 0; --age) {
     const std::optional<Duration>& difference = report.transit_differences.at(age - 1);
     if (!difference || age >= received_count) continue;
-    add_uplink_sample(send_time - static_cast<int>(age) * kAssumedPacketInterval,
+    add_uplink_sample(send_time - static_cast<int>(age) * packet_interval,
                       std::max(extra_delay + *difference, Duration{}), has_voice, now);
   }
   add_uplink_sample(send_time, extra_delay, has_voice, now);
@@ -322,6 +327,12 @@ std::optional<Crowd> LinkMonitor::describe_crowd(TimePoint now) const {
 
 void LinkMonitor::record_file_bytes(std::size_t size, TimePoint now) {
   uplink_.record_file_bytes(size, now);
+}
+
+void LinkMonitor::set_in_crew(bool is_in_crew, TimePoint now) {
+  const bool is_shared = is_in_crew || now - forwarding_time_ < kForwardingMemory;
+  uplink_.set_expects_contention(is_shared);
+  downlink_.set_expects_contention(is_shared);
 }
 
 void LinkMonitor::set_role(LinkRole role, bool takes_copies) {

@@ -90,6 +90,8 @@ class LinkMonitor {
   /// The device has forwarded a neighbor's media on the link. That yields before the device's own
   /// calls, so the uplink has no shortage meanwhile.
   void record_forwarded_media(TimePoint now) { forwarding_time_ = now; }
+  /// A device in a crew expects contention, and so does one that forwards for neighbors.
+  void set_in_crew(bool is_in_crew, TimePoint now);
   /// Sets the results of the ranking.
   void set_role(LinkRole role, bool takes_copies);
   /// Voice that was sent at `send_time` has started on another link, so it should arrive here too.

@@ -37,11 +37,18 @@ const LinkSnapshot* LinkTable::find_snapshot(LinkId link) const {
 DownlinkStatus LinkTable::get_downlink_status() const {
   if (snapshots_.empty()) return {};
   const LinkSnapshot& preferred = snapshots_.front();
+  // A standby that is contended takes no copies, and leaves a direct path without protection.
+  const bool is_contended = std::ranges::any_of(snapshots_, [&](const LinkSnapshot& link) {
+    if (link.id == preferred.id) return link.downlink.is_contended;
+    return link.role == LinkRole::kStandby && !link.takes_copies &&
+           (link.uplink.is_contended || link.downlink.is_contended);
+  });
   return {.level = preferred.downlink.level,
           .queue_delay = preferred.downlink.queue_delay,
           .base_delay = preferred.base_delay,
           .is_congested = preferred.downlink.is_congested,
-          .has_copy_standby = selection_.has_copy_standby};
+          .has_copy_standby = selection_.has_copy_standby,
+          .is_contended = is_contended};
 }
 
 void LinkTable::remove_source(PacketSource& source) {
@@ -287,6 +294,7 @@ void LinkTable::advance(bool has_calls, TimePoint now) {
       if (other != link && other->monitor.has_reached_pool())
         other_send_time = std::max(other_send_time, other->monitor.get_evidence_time());
     }
+    link->monitor.set_in_crew(is_in_crew(), now);
     link->monitor.handle_reachability(context_.directory.get_reachability(link->get_id()));
     const bool had_failed = link->monitor.get_health().has_failed();
     link->monitor.advance(other_send_time, context_.input_clock.get_time(now));

@@ -72,11 +72,6 @@ void PathMetrics::set_peer_status(const DownlinkStatus& status, std::optional<Se
     peer_status_.queue_delay = std::min(status.queue_delay, previous.queue_delay);
   }
   peer_status_time_ = now;
-  // A standby that takes no copies is contended too, and leaves a direct path without protection.
-  const auto link_count =
-      std::ranges::count(table_.get_peer_candidates().links, false, &LinkCandidates::is_silent);
-  if (status.is_congested || (link_count > 1 && !status.has_copy_standby))
-    peer_contention_time_ = now;
 }
 
 DownlinkStatus PathMetrics::get_peer_status(TimePoint now) const {

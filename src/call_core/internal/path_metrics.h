@@ -70,7 +70,7 @@ class PathMetrics {
 
  private:
   [[nodiscard]] bool is_peer_contended(TimePoint now) const {
-    return now - peer_contention_time_ < kContentionMemory;
+    return peer_status_.is_contended && now - peer_status_time_ < kContentionMemory;
   }
   [[nodiscard]] DownlinkStatus get_peer_status(TimePoint now) const;
   /// Returns the link to which `relay` most likely delivers, or null.
@@ -87,7 +87,6 @@ class PathMetrics {
   DownlinkStatus peer_status_;
   std::uint64_t reported_version_ = 0;  ///< Of the peer's candidates at a relay's last report.
   TimePoint peer_status_time_ = kDistantPast;
-  TimePoint peer_contention_time_ = kDistantPast;
   TimePoint preference_end_time_ = kDistantPast;
   ServerId preferred_relay_{};
   ServerId reporting_relay_{};  ///< To which `peer_status_.base_delay` refers.
