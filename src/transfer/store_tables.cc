@@ -167,9 +167,10 @@ std::string join_columns(auto format_column) {
 
 template <typename Row>
 Result<void> write_rows(SqliteConnection& connection, const std::vector<Row>& rows) {
-  static const std::string sql =
+  // Never destroyed, because an Endpoint may still run or close during `exit`.
+  static const std::string& sql = *new std::string(
       fmt::format("REPLACE INTO {} VALUES ({})", Table<Row>::kName,
-                  join_columns<Row>([](auto&&...) { return std::string("?"); }));
+                  join_columns<Row>([](auto&&...) { return std::string("?"); })));
   for (const Row& row : rows) {
     std::vector<SqlValue> values;
     Table<Row>::visit_columns(row, [&](std::string_view /*name*/, const auto& field) {
@@ -185,8 +186,9 @@ Result<void> write_rows(SqliteConnection& connection, const std::vector<Row>& ro
 template <typename Row>
 Result<void> select_rows(SqliteConnection& connection, std::string_view clauses,
                          std::span<const SqlValue> parameters, std::vector<Row>& rows) {
-  static const std::string columns =
-      join_columns<Row>([](std::string_view name, auto&&) { return std::string(name); });
+  // Never destroyed, as in `write_rows`.
+  static const std::string& columns = *new std::string(
+      join_columns<Row>([](std::string_view name, auto&&) { return std::string(name); }));
   std::size_t damaged_count = 0;
   const auto add_row = [&](std::vector<SqlValue> values) {
     bool is_intact = values.back() == compute_checksum(std::span(values).first(values.size() - 1));
