@@ -22,6 +22,11 @@ struct SharedBytes {
 }
 using SharedBuffer = decltype(allocate_shared_bytes(0));
 
+template <typename Value>
+[[nodiscard]] bool has_error(const Result<Value>& result, ErrorCode code) {
+  return !result && result.error().code == code;
+}
+
 /// Creates the file at `path` if it is missing, writes `data` and syncs it, but not its directory.
 Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
                            ByteView data);

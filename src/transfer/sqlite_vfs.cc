@@ -13,6 +13,10 @@ namespace {
 
 constexpr int kSectorSize = 512;
 constexpr sqlite3_int64 kLogHeaderSize = 32;
+/// The bytes on which SQLite's clients take a shared lock. An exclusive one would need a writable
+/// descriptor.
+constexpr std::uint64_t kSharedLockOffset = 0x40000002;
+constexpr std::uint64_t kSharedLockSize = 510;
 /// Leaves room for the suffixes of the database's files.
 constexpr int kMaxPathSize = kMaxSourcePathSize + 64;
 
@@ -59,6 +63,7 @@ struct SqliteVfs::Callbacks {
     OpenFile& file = get_open_file(handle);
     const MutableByteView output(static_cast<std::uint8_t*>(buffer), size);
     const Result<std::size_t> read_size = file.file->read(offset, output);
+    file.vfs->has_failed_read_ |= !read_size;
     if (read_size.value_or(output.size()) == output.size()) {
       return to_code(*file.vfs, read_size, SQLITE_IOERR_READ);
     }
@@ -124,6 +129,10 @@ struct SqliteVfs::Callbacks {
     if (!opened && opened.error().code == ErrorCode::kNotFound)
       opened = owner.file_system_.open_file(path, OpenMode::kWrite);
     if (!opened) return to_code(owner, opened, SQLITE_CANTOPEN);
+    if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
+      const Result<void> locked = (*opened)->lock_shared(kSharedLockOffset, kSharedLockSize);
+      if (!locked) return to_code(owner, locked, SQLITE_CANTOPEN);
+    }
     file.pMethods = &kMethods;
     file.vfs = &owner;
     file.path = path;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "transfer/file_names.h"
 #include "transfer/legacy_records.h"
@@ -14,6 +15,8 @@ namespace {
 
 /// A file occupies whole blocks, which commonly have this size.
 constexpr std::uint64_t kBlockSize = 4096;
+/// What a commit of a few records adds to both write-ahead logs.
+constexpr std::uint64_t kCommitGrowthSize = 32 << 10;
 
 }  // namespace
 
@@ -92,7 +95,7 @@ Result<void> TransferStore::migrate_legacy_records(FileSystem& file_system, Stor
     rows = std::move(*migrated);
   }
   // The rows must be durable first, which a load does not always ensure.
-  if (!legacy->rows.records.empty() && !database_.is_open()) {
+  if (!legacy->rows.records.empty() && !database_.is_durable()) {
     return make_error(ErrorCode::kIo, fmt::format("cannot synchronize {}", record_directory_));
   }
   return remove_legacy_records(file_system, record_directory_, *legacy);
@@ -121,16 +124,21 @@ std::vector<CommitResult> TransferStore::commit_changes(FileSystem& file_system,
   return std::move(request.results);
 }
 
+Result<void> TransferStore::prepare_commit(FileSystem& file_system) {
+  return load_result_.and_then([&] { return database_.check_files(file_system); }).and_then([&] {
+    return database_.is_open() ? Result<void>() : prepare_directory(file_system, record_directory_);
+  });
+}
+
 void TransferStore::commit_requests(FileSystem& file_system,
                                     std::span<CommitRequest* const> requests) {
   std::vector<const StoreChange*> changes;
   for (const CommitRequest* request : requests) {
     for (const StoreChange& change : request->changes) changes.push_back(&change);
   }
-  database_.close_if_moved(file_system);
-  const Result<void> prepared = load_result_.and_then([&] {
-    return database_.is_open() ? Result<void>() : prepare_directory(file_system, record_directory_);
-  });
+  const Result<void> prepared = prepare_commit(file_system);
+  // After a checkpoint, a commit reuses the space of the logs.
+  if (prepared && is_free_space_reserved(file_system)) database_.write_checkpoints(file_system);
   const CommitResult result = prepared ? database_.commit_changes(file_system, changes)
                                        : tl::unexpected(CommitError{prepared.error()});
   // A change that does not fit must not fail those that do.
@@ -138,8 +146,9 @@ void TransferStore::commit_requests(FileSystem& file_system,
                                   result.error().error.code == ErrorCode::kLimitExceeded;
   for (CommitRequest* request : requests) {
     for (const StoreChange& change : request->changes) {
-      request->results.push_back(
+      CommitResult& own_result = request->results.emplace_back(
           commits_separately ? database_.commit_changes(file_system, std::array{&change}) : result);
+      if (!own_result) own_result.error().may_be_committed |= result.error().may_be_committed;
     }
   }
 }
@@ -152,11 +161,12 @@ Result<void> TransferStore::commit_change(FileSystem& file_system, const StoreCh
 
 void TransferStore::save_uptime(FileSystem& file_system) {
   const std::scoped_lock lock(database_mutex_);
-  database_.close_if_moved(file_system);
-  if (!load_result_ || !database_.is_open()) return;
+  if (!database_.exists() || !prepare_commit(file_system)) return;
   // The commit that follows a checkpoint invalidates the log's frames, but keeps its space.
-  database_.write_checkpoint();
+  database_.write_checkpoints(file_system);
+  database_.retry_copy();
   commit_uptime(file_system);
+  publish_damage_report();
   if (keeps_space_reserve_) fill_space_reserve(file_system, record_directory_);
 }
 
@@ -169,7 +179,7 @@ void TransferStore::commit_uptime(FileSystem& file_system) {
 void TransferStore::keep_space_reserve(FileSystem& file_system) {
   const std::scoped_lock lock(database_mutex_);
   keeps_space_reserve_ = true;
-  if (!load_result_ || !prepare_directory(file_system, record_directory_)) return;
+  if (!prepare_commit(file_system)) return;
   // On a full Btrfs, creating the database needs more space than changing it.
   if (!database_.is_open()) commit_uptime(file_system);
   fill_space_reserve(file_system, record_directory_);
@@ -191,18 +201,14 @@ Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std
 Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId transfer,
                                           const std::string& directory, std::uint64_t size) {
   const std::scoped_lock lock(reservation_mutex_);
-  reservations_.erase(transfer);
+  release_space(transfer, std::numeric_limits<std::uint64_t>::max());
   if (size == 0) return {};
   // Unlike FileSystem::get_info, this follows a symbolic link.
   const std::uint64_t device = file_system.open_file(directory, OpenMode::kRead)
                                    .and_then([](const auto& file) { return file->get_info(); })
                                    .value_or(FileInfo())
                                    .device;
-  std::uint64_t reserved_size = 0;
-  for (const auto& [id, reservation] : reservations_) {
-    if (reservation.device != device) continue;
-    reserved_size += (reservation.size + kBlockSize - 1) / kBlockSize * kBlockSize;
-  }
+  const std::uint64_t reserved_size = get_reserved_size(device);
   return file_system.get_free_bytes(directory).and_then([&](auto free_size) -> Result<void> {
     if (reserved_size + size > free_size) {
       return make_error(
@@ -211,13 +217,31 @@ Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId tr
                       "are required",
                       directory, free_size, reserved_size, size));
     }
+    const std::scoped_lock table_lock(mutex_);
     reservations_[transfer] = {device, size};
     return {};
   });
 }
 
+std::uint64_t TransferStore::get_reserved_size(std::uint64_t device) {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t size = 0;
+  for (const auto& [id, reservation] : reservations_) {
+    if (reservation.device != device) continue;
+    size += (reservation.size + kBlockSize - 1) / kBlockSize * kBlockSize;
+  }
+  return size;
+}
+
+bool TransferStore::is_free_space_reserved(FileSystem& file_system) {
+  const std::uint64_t reserved_size =
+      get_reserved_size(file_system.get_info(record_directory_).value_or(FileInfo()).device);
+  return reserved_size > 0 && file_system.get_free_bytes(record_directory_).value_or(0) <
+                                  reserved_size + kCommitGrowthSize;
+}
+
 void TransferStore::release_space(TransferId transfer, std::uint64_t size) {
-  const std::scoped_lock lock(reservation_mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto entry = reservations_.find(transfer);
   if (entry == reservations_.end()) return;
   entry->second.size -= std::min(size, entry->second.size);

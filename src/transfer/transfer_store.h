@@ -28,7 +28,7 @@ class TransferStore {
 
   /// Returns the stored identities by path.
   [[nodiscard]] std::map<std::string, DirectoryIdentity> get_directory_identities();
-  /// Returns a message about the latest rebuild of a damaged database, or an empty string.
+  /// Returns a message about the latest damage of the database, or an empty string.
   [[nodiscard]] std::string get_damage_report();
 
   // The remaining methods block.
@@ -71,7 +71,11 @@ class TransferStore {
 
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
   Result<void> migrate_legacy_records(FileSystem& file_system, StoreRows& rows);
+  [[nodiscard]] std::uint64_t get_reserved_size(std::uint64_t device);
+  /// Returns whether a growing database would take space that incoming transfers have reserved.
+  [[nodiscard]] bool is_free_space_reserved(FileSystem& file_system);
   /// Precondition for these: `database_mutex_` is locked.
+  Result<void> prepare_commit(FileSystem& file_system);
   void commit_requests(FileSystem& file_system, std::span<CommitRequest* const> requests);
   void commit_uptime(FileSystem& file_system);
   void publish_damage_report();
@@ -89,13 +93,13 @@ class TransferStore {
   std::vector<CommitRequest*> commit_requests_;
   bool is_committing_ = false;
   std::map<std::string, DirectoryIdentity> directory_identities_;
+  std::map<TransferId, Reservation> reservations_;
   std::string damage_report_;
   std::atomic<bool> has_damage_report_ = false;
 
   std::mutex directory_mutex_;
   std::set<std::string> synced_directories_;  ///< Their entries in their parents are durable.
-  std::mutex reservation_mutex_;
-  std::map<TransferId, Reservation> reservations_;
+  std::mutex reservation_mutex_;              ///< Orders the calls of `reserve_space`.
 };
 
 }  // namespace roamlink

@@ -1,15 +1,10 @@
-"""An Endpoint that is closed during `exit`, as a global one is, erases all stored transfers.
-
-The SQL statements of `store_tables.cc` are static strings, which `exit` destroys first.
-"""
+"""An Endpoint that is closed during `exit`, as a global one is, keeps the stored transfers."""
 
 import pytest
 from clients_support import compile_program
 
 
-@pytest.mark.parametrize(
-    "mode", [pytest.param("destructor", marks=pytest.mark.xfail(reason="clients10-2")), "close"]
-)
+@pytest.mark.parametrize("mode", ["destructor", "close"])
 def test_synced_files_stay_queued(alice, bob, tmp_path, mode):
     program = compile_program("static_endpoint", tmp_path)
     bob.start_up().terminate()
