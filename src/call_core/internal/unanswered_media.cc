@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "call_core/internal/hop_baseline.h"
 
@@ -17,16 +18,19 @@ constexpr Duration kMaxHoldDuration = 80ms;
 
 }  // namespace
 
-TimePoint UnansweredMedia::get_end_time(Duration base_rtt) const {
+TimePoint UnansweredMedia::get_end_time(const LeaseRtt& rtt) const {
   if (is_empty()) return kNever;
-  const bool is_extended = base_rtt > kMaxVoiceRtt && strict_time_ < first_time_;
-  return first_time_ + kUnansweredMediaLimit + (is_extended ? 2 * base_rtt : Duration{});
+  LimitExtension extension = LimitExtension::kBaseRtt;
+  if (voice_time_ >= first_time_) extension = LimitExtension::kCurrentRtt;
+  if (strict_time_ >= first_time_) extension = LimitExtension::kNone;
+  return first_time_ + rtt.get_limit(extension, first_time_);
 }
 
-void UnansweredMedia::record_media(TimePoint now, bool allows_long_timeout) {
+void UnansweredMedia::record_media(TimePoint now, LimitExtension extension) {
   first_time_ = std::min(first_time_, now);
   last_time_ = now;
-  if (!allows_long_timeout) strict_time_ = now;
+  if (extension == LimitExtension::kNone) strict_time_ = now;
+  if (extension == LimitExtension::kCurrentRtt) voice_time_ = now;
 }
 
 void UnansweredMedia::record_answer(TimePoint send_time) {
@@ -40,16 +44,11 @@ MediaLedger::Record& MediaLedger::ensure_record(LinkId link, const FarEnd& far_e
 }
 
 void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now,
-                               Duration relay_delay) {
+                               Duration relay_delay, Duration limit) {
   Record& record = ensure_record(link, far_end);
+  record.limit = limit;
   record.media.record_media(now);
   record.relay_delay = std::min(record.relay_delay, relay_delay);
-}
-
-void MediaLedger::suspend_link(LinkId link, TimePoint now) {
-  // No path has the unspecified address, so this lasts until it expires.
-  for (const TimePoint time : {now - kUnansweredMediaLimit, now})
-    record_media(link, SocketAddress{}, time);
 }
 
 void MediaLedger::record_answer(const SocketAddress& address, TimePoint send_time) {
@@ -107,6 +106,7 @@ void MediaLedger::remove_expired_records(TimePoint now) {
     return record.media.is_empty() || now - record.media.get_last_time() > kLeaseDuration;
   });
   if (records_.empty()) records_.shrink_to_fit();
+  if (suspension_ && now - suspension_->start_time > kLeaseDuration) suspension_.reset();
 }
 
 std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint handover_time,
@@ -127,14 +127,21 @@ std::optional<Handover> MediaLedger::make_handover(ServerId relay, TimePoint han
     // The media left the other relay one hop after it was sent, as this packet will.
     const Duration age =
         arrival_time - media.get_first_time() - std::min(record.relay_delay, relay_delay);
-    const bool is_expired = age >= kUnansweredMediaLimit;
+    const bool is_expired = age >= (record.is_suspended ? kUnansweredMediaLimit : record.limit);
     if (is_expired) handover.suspended_links |= get_link_bit(record.link);
     // The age applies to all links, so it covers those that only the other relay knows.
     if (!is_expired || (!record.is_suspended && std::holds_alternative<ServerId>(far_end)))
       handover.unanswered_age = std::max(handover.unanswered_age, age);
   }
+  TimePoint pause_time = last_time + kMaxDeliveryDelay;
+  if (suspension_) {
+    // A relay can have a binding for a link that the peer's candidate set lacks.
+    handover.suspended_links = std::numeric_limits<LinkMask>::max();
+    is_needed |= suspension_->start_time > handover_time;
+    pause_time = std::max(pause_time, suspension_->min_answer_time);
+  }
   if (!is_needed) return std::nullopt;
-  handover.pause = std::max(arrival_time - last_time - kMaxDeliveryDelay, Duration{});
+  handover.pause = std::max(arrival_time - pause_time, Duration{});
   return handover;
 }
 
