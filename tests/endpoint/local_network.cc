@@ -49,8 +49,10 @@ void LocalNetwork::start_pool() {
     const LinkId link{destination.get_ip()[1]};
     Phone& receiver = phones_.at(destination.get_ip()[3] - 1);
     if (now < receiver.pool_return_time) return;
-    transits_.emplace(now + segments.at(to_underlying(link)).delay + receiver.pool_delay,
-                      Transit{&receiver, {{link, source}, {}, payload}});
+    const Transit transit{&receiver, {{link, source}, {}, payload}};
+    transits_.emplace(now + segments.at(to_underlying(link)).delay + receiver.pool_delay +
+                          get_route_delay(transit),
+                      transit);
   };
   pool_.emplace(fleet_, random_, send, now);
 }

@@ -98,6 +98,8 @@ class LocalNetwork {
   [[nodiscard]] const std::vector<SymmetricKey>& get_generated_keys() const { return random_.keys; }
 
   std::function<void(Transit&)> modify_transit = [](Transit&) {};  ///< Precedes each delivery.
+  /// Returns a further delay for a datagram from a server.
+  std::function<Duration(const Transit&)> get_route_delay = [](const Transit&) { return 0ms; };
   bool keeps_direct_routes = false;  ///< Phones reach each other also after `start_pool`.
   std::vector<Segment> segments;
   TimePoint now{1000s};

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "endpoint/local_network.h"
+#include "wire/hop_messages.h"
 #include "wire/packet_header.h"
 
 namespace roamlink::test {
@@ -25,6 +26,22 @@ class SilentListenerTest : public testing::Test {
     network.modify_transit = [this, predicate](LocalNetwork::Transit& transit) {
       if (transit.receiver == &bob && predicate(transit.datagram)) transit.datagram.payload.clear();
     };
+  }
+
+  /// Returns the source of bob's last media.
+  [[nodiscard]] SocketAddress find_relay_in_use() const {
+    const auto is_media = [&](const LocalNetwork::Transit& each) {
+      return each.receiver == &bob && has_media(each.datagram);
+    };
+    return std::find_if(network.history.rbegin(), network.history.rend(), is_media)
+        ->datagram.route.remote;
+  }
+
+  /// Returns by how many frames bob's deliveries fall short during `frame_count` more of `call`.
+  int count_lost_frames(CallId call, int frame_count) {
+    const auto previous_count = std::ssize(bob.deliveries);
+    network.talk(alice, call, frame_count);
+    return static_cast<int>(previous_count + frame_count - std::ssize(bob.deliveries));
   }
 
   [[nodiscard]] std::vector<double> list_on_time_ratios() const {
@@ -55,11 +72,7 @@ TEST_F(SilentListenerTest, SpeakerLeavesARelayThatCannotReachTheListener) {
   // The failures begin at each phase of the relay's requests for reports.
   for (int index = 0; index < 12; ++index) {
     network.talk(alice, call, 300 + index);
-    const auto last_media = std::ranges::find_if(
-        network.history.rbegin(), network.history.rend(), [&](const LocalNetwork::Transit& each) {
-          return each.receiver == &bob && has_media(each.datagram);
-        });
-    drop_datagrams([relay = last_media->datagram.route.remote](const RecordedDatagram& datagram) {
+    drop_datagrams([relay = find_relay_in_use()](const RecordedDatagram& datagram) {
       return datagram.route.remote == relay;
     });
     const auto previous_count = std::ssize(bob.deliveries);
@@ -70,6 +83,31 @@ TEST_F(SilentListenerTest, SpeakerLeavesARelayThatCannotReachTheListener) {
     EXPECT_LE(sent_count - (bob.deliveries.size() - previous_count), 15) << index;
     EXPECT_GE(sent_count, 45) << index;
   }
+}
+
+TEST_F(SilentListenerTest, SpeakerLeavesARelayWithASlowRouteToTheListener) {
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 200);
+  network.get_route_delay = [&, relay = find_relay_in_use()](const LocalNetwork::Transit& each) {
+    return each.receiver == &bob && each.datagram.route.remote == relay ? 60ms : 0ms;
+  };
+  EXPECT_LE(count_lost_frames(call, 100), 25);
+  EXPECT_LE(count_lost_frames(call, 3000), 2);
+}
+
+TEST_F(SilentListenerTest, SpeakerLeavesARelayWithALossyRouteToTheListener) {
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 200);
+  int packet_count = 0;
+  // Requested reports still arrive, so that no timeout moves the call.
+  drop_datagrams([&, relay = find_relay_in_use()](const RecordedDatagram& datagram) {
+    constexpr std::uint8_t kRequestsReportBit = 0x80;
+    return datagram.route.remote == relay && has_media(datagram) &&
+           (datagram.payload.end()[-std::ptrdiff_t{kHopTrailerSize}] & kRequestsReportBit) == 0 &&
+           ++packet_count % 3 == 0;
+  });
+  network.talk(alice, call, 150);
+  EXPECT_LE(count_lost_frames(call, 3000), 2);
 }
 
 }  // namespace

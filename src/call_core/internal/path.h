@@ -67,6 +67,9 @@ struct Path {
   TimePoint check_time = kDistantPast;  ///< Of the last challenge or probe.
   std::unique_ptr<PathTraffic> traffic;
 
+  /// Of a relayed path; see `RelayTrials::kAvoidanceDuration`.
+  TimePoint avoidance_end_time = kDistantPast;
+
   // Of a direct path.
   TimePoint lease_time = kDistantPast;  ///< The send time of the newest answered challenge.
   /// All media to the peer's link, on any path, because each may have gone to this address. Only an

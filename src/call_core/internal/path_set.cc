@@ -149,6 +149,32 @@ void PathSet::mark_failed(Path& path, TimePoint now) {
     links_.record_relay_failure(path.get_relay(), now);
 }
 
+bool PathSet::has_other_relay(const Path& path, TimePoint now) const {
+  return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
+    return other.is_relayed() && other.link == path.link && other.far_end != path.far_end &&
+           !other.is_in_doubt() && !metrics_.has_relay_failed(other, now) &&
+           (demand_.is_timely(metrics_.get_base_delay(other)) ||
+            metrics_.get_base_delay(other) <= metrics_.get_base_delay(path) + kMinRelayedSlack);
+  });
+}
+
+void PathSet::try_other_relay(TimePoint now) {
+  const Path* primary = demand_.primary ? table_.find_path(*demand_.primary) : nullptr;
+  if (primary == nullptr || !primary->is_relayed() || primary->state != PathState::kUsable ||
+      metrics_.is_link_congested(primary->link) || metrics_.is_crew_moving() ||
+      !has_other_relay(*primary, now) || !trials_.try_start_trial(now)) {
+    return;
+  }
+  for (Path& path : table_.get_paths()) {
+    path.avoidance_end_time = kDistantPast;
+    if (path.far_end != primary->far_end) continue;
+    path.avoidance_end_time = now + RelayTrials::kAvoidanceDuration;
+    // As for a relay that cannot deliver, the frames stay until another has answered.
+    path.mark_suspect(now);
+    path.answer_time = now;
+  }
+}
+
 void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   const auto paths = table_.get_paths();
   const auto path = std::ranges::find_if(paths, [&](const Path& other) {
@@ -178,7 +204,13 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   if (answer->has_media && !report.is_undeliverable) undeliverable_time_ = kDistantPast;
   if (answer->has_media && report.is_undeliverable && !awaits_proof && path->id == demand_.primary)
     undeliverable_time_ = now;
-  if ((report.is_undeliverable && !awaits_proof) || metrics_.is_listener_overdue(*path, report)) {
+  if (report.listener && answer->has_media && path->id == demand_.primary) {
+    const Duration delay = metrics_.get_base_delay(*path) + report.listener->queue_delay;
+    if (!demand_.is_timely(delay) && trials_.record_late_frames(now)) try_other_relay(now);
+  }
+  const bool is_avoided = now < path->avoidance_end_time && has_other_relay(*path, now);
+  if ((report.is_undeliverable && !awaits_proof) || metrics_.is_listener_overdue(*path, report) ||
+      is_avoided) {
     // In a pause, no later report would show that the relay has got its proof.
     if (demand_.has_media()) path->mark_suspect(now);
     path->answer_time = now;
@@ -296,6 +328,9 @@ void PathSet::handle_feedback(const RealtimePayload& payload, std::optional<Path
   const Feedback& feedback = *payload.feedback;
   if (feedback.link_status)
     metrics_.set_peer_status(feedback.link_status->downlink, std::nullopt, now);
+  if (feedback.reception && trials_.record_reception(*feedback.reception, now))
+    try_other_relay(now);
+  if (feedback.packing_slack == Duration{} && trials_.record_late_frames(now)) try_other_relay(now);
   const std::span<PacketLog::Entry> entries = packets_.apply_feedback(feedback);
   for (const PacketLog::Entry& entry : entries) {
     if (entry.fate != PacketLog::Fate::kArrived) continue;

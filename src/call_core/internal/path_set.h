@@ -10,6 +10,7 @@
 #include "call_core/internal/link_table.h"
 #include "call_core/internal/packet_log.h"
 #include "call_core/internal/path_checks.h"
+#include "call_core/internal/relay_trials.h"
 #include "wire/hop_messages.h"
 #include "wire/realtime_payload.h"
 
@@ -158,6 +159,10 @@ class PathSet final : public FlowObserver {
   /// Returns whether a challenge is overdue on a path that should answer, which most direct pairs
   /// never do.
   [[nodiscard]] bool is_peer_overdue(TimePoint now) const;
+  /// Makes the frames leave the relay of their primary, if a trial is due and may help.
+  void try_other_relay(TimePoint now);
+  /// Returns whether a path through another relay than that of `path` may work.
+  [[nodiscard]] bool has_other_relay(const Path& path, TimePoint now) const;
   void mark_failed(Path& path, TimePoint now);
   /// Applies the timeouts of `path` up to `input_time`, and returns the next.
   [[nodiscard]] TimePoint advance_path(Path& path, TimePoint input_time, TimePoint now);
@@ -172,6 +177,7 @@ class PathSet final : public FlowObserver {
   MediaLedger ledger_;
   PathMetrics metrics_;
   PathChecks checks_;
+  RelayTrials trials_;
   PacketLog packets_;
   ChallengeTable challenges_;
   TimePoint answer_time_ = kDistantPast;
