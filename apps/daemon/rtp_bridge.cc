@@ -29,7 +29,7 @@ constexpr Duration kMaxPollDuration = milliseconds(20);
 constexpr Duration kMaxDatagramAge = milliseconds(100);
 /// Packets that are missed by more, because this process was stalled, are omitted: a burst of them
 /// would stay in the receiver's buffer as delay.
-constexpr Duration kMaxPacketLag = milliseconds(60);
+constexpr Duration kMaxPacketLag = milliseconds(140);
 /// The previous call plays its frames for at most one deadline.
 constexpr Duration kReleaseTimeout = kMaxFrameDeadline + std::chrono::seconds(1);
 
@@ -93,6 +93,9 @@ class RtpPort::Sink final : public AudioSink {
   }
 
   Result<void> write_block(std::span<const float> samples) override {
+    if (port_->is_revoked_) {
+      return make_error(ErrorCode::kClosed, "another call has taken the RTP stream");
+    }
     RtpHeader header = port_->first_header_;
     header.has_marker = std::exchange(is_first_, false);
     header.sequence += port_->sent_count_++;
@@ -179,6 +182,7 @@ Result<RtpPort::Streams> RtpPort::open_streams() {
                                   get_addresses().listen.to_string()));
   }
   has_streams_ = true;
+  is_revoked_ = false;
   lock.unlock();
   const std::shared_ptr<RtpPort> lease(this, [owner = shared_from_this()](RtpPort* port) {
     const std::scoped_lock release_lock(port->mutex_);

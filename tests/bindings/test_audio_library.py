@@ -112,7 +112,7 @@ def test_call_in_another_format_ends(alice, bob, open_endpoint):
     call = caller.open_call("bob", deadline_s=2)
     session = audio.AudioSession(callee)
     session.add_call(callee.get_call(wait_for_event(callee, events.IncomingCall).call))
-    for _ in range(10):
+    for _ in range(4):  # The last of these ends the call, so a fifth could not be sent.
         call.send_frame(b"\xff")
     assert wait_for_event(caller, events.CallClosed).reason == "unsupported_format"
     with pytest.raises(ValueError, match="another Endpoint"):
@@ -188,6 +188,14 @@ def test_announcement_example_is_recorded(alice, bob, tmp_path):
     process.close_stdin()
     process.wait_for_success()
     assert 0.7 < measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) < 1.8
+
+
+def test_announcement_example_fails_if_it_is_declined(alice, bob):
+    bob.start_up("--allow-caller=carol")
+    process = alice.start_application(BUILD_DIRECTORY / "examples/announce", "bob")
+    process.write_stdin(create_tone(400, 1.5, 16_000).tobytes())
+    process.close_stdin()
+    assert process.wait_for_exit() == 1
 
 
 def test_library_exports_exactly_the_header():
