@@ -10,6 +10,7 @@
 #include "call_core/internal/link_table.h"
 #include "call_core/internal/packet_log.h"
 #include "call_core/internal/path_checks.h"
+#include "call_core/internal/relay_trials.h"
 #include "wire/hop_messages.h"
 #include "wire/realtime_payload.h"
 
@@ -87,8 +88,8 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] bool needs_report(PathId id, bool is_primary, TimePoint now) const;
   /// Returns the options of a probe. Its report must apply the limit that the media has.
   [[nodiscard]] FlowOptions get_probe_options() const {
-    return {.allows_long_timeout = demand_.min_deadline == Duration{} ||
-                                   demand_.min_deadline > kDefaultFrameDeadline};
+    return {.allows_long_timeout =
+                demand_.min_deadline == Duration{} || demand_.min_deadline > kDefaultFrameDeadline};
   }
   /// Opens the flow of a relayed path if needed. Returns nothing if that fails. `fan_out_relay` is
   /// set if the packet goes to that relay in a fan-out request.
@@ -134,6 +135,10 @@ class PathSet final : public FlowObserver {
   [[nodiscard]] std::vector<PathStatus> get_statuses(TimePoint now) const;
   /// Returns when the peer, and not only a relay, last answered; or `kDistantPast`.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  /// Returns whether the relay of the primary could not deliver its media, and neither the peer nor
+  /// a report of other media has shown otherwise since. A probe names no connection, so a relay
+  /// reports it as deliverable also to a restarted peer.
+  [[nodiscard]] bool has_undeliverable_media() const { return undeliverable_time_ > answer_time_; }
   /// Returns when a relay last reported that it can deliver to the peer, or `kDistantPast`.
   [[nodiscard]] TimePoint get_relay_answer_time() const { return relay_answer_time_; }
   [[nodiscard]] const CandidateSet& get_peer_candidates() const {
@@ -154,6 +159,10 @@ class PathSet final : public FlowObserver {
   /// Returns whether a challenge is overdue on a path that should answer, which most direct pairs
   /// never do.
   [[nodiscard]] bool is_peer_overdue(TimePoint now) const;
+  /// Makes the frames leave the relay of their primary, if a trial is due and may help.
+  void try_other_relay(TimePoint now);
+  /// Returns whether a path through another relay than that of `path` may work.
+  [[nodiscard]] bool has_other_relay(const Path& path, TimePoint now) const;
   void mark_failed(Path& path, TimePoint now);
   /// Applies the timeouts of `path` up to `input_time`, and returns the next.
   [[nodiscard]] TimePoint advance_path(Path& path, TimePoint input_time, TimePoint now);
@@ -168,10 +177,12 @@ class PathSet final : public FlowObserver {
   MediaLedger ledger_;
   PathMetrics metrics_;
   PathChecks checks_;
+  RelayTrials trials_;
   PacketLog packets_;
   ChallengeTable challenges_;
   TimePoint answer_time_ = kDistantPast;
   TimePoint relay_answer_time_ = kDistantPast;
+  TimePoint undeliverable_time_ = kDistantPast;  ///< See `has_undeliverable_media`.
   bool has_long_deadline_ = false;
   TimePoint timeout_ = kNever;
 };
