@@ -64,6 +64,7 @@ class LinkEgressTest : public testing::Test {
 
   /// Congests the uplink for 20 s.
   void build_queue() {
+    monitor_.set_in_crew(true, now_);
     for (const Duration delay : {0ms, 0ms, 100ms, 100ms, 100ms, 100ms}) {
       now_ += 40ms;
       monitor_.handle_flow_report(
