@@ -183,7 +183,7 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
     }
     if (record.phase >= RecordPhase::kCompleted) return std::nullopt;
   }
-  if (context_.load_error) {
+  if (stored == nullptr && context_.load_error) {
     // The transfer may be stored, and even delivered.
     return TransferError{context_.is_load_failure_persistent ? TransferFailure::kReceiverIoError
                                                              : TransferFailure::kPeerUnreachable,
@@ -246,7 +246,7 @@ void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError&
 void PeerReceiver::handle_abort(const TransferAbort& abort, std::uint64_t packet_number,
                                 TimePoint now) {
   const auto transfer = table_.find_transfer<IncomingTransfer>(abort.id);
-  if (context_.load_error) return;
+  if (!transfer && context_.load_error) return;
   if (!transfer || transfer->has_ended()) {
     unrecorded_abort_number_ = std::max(unrecorded_abort_number_, packet_number);
   }

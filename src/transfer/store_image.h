@@ -11,6 +11,7 @@ class StoreImage {
  public:
   void apply_change(StoreChange change);
   [[nodiscard]] StoreRows list_rows() const;
+  [[nodiscard]] bool has_record(TransferId id) const { return records_.contains(id); }
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
 
  private:

@@ -70,7 +70,7 @@ struct TransferContext {
   std::shared_ptr<ReceiveDirectory> receive_directory = std::make_shared<ReceiveDirectory>(store);
   PartialFileRemover partial_file_remover{storage};
   SyncToken sync_token = std::make_shared<std::monostate>();
-  /// While the database cannot be loaded, any transfer may be stored there.
+  /// While a stored record cannot be loaded, it may be that of any unknown transfer.
   std::optional<Error> load_error;
   bool is_load_failure_persistent = false;
   std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.

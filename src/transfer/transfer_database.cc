@@ -59,16 +59,19 @@ Result<StoreRows> TransferDatabase::load_rows(FileSystem& file_system) {
   if (auto read = read_files(file_system); !read) return tl::unexpected(read.error());
   StoreRows rows = image_.list_rows();
   if (exists()) {
-    Result<void> synced =
-        primary_.is_open() ? primary_.sync_log(file_system) : restore_primary(file_system);
-    if (!synced && !primary_.is_open() && copy_.is_open()) synced = copy_.sync_log(file_system);
+    const Result<void> synced = make_durable(file_system);
     if (!synced && has_unconfirmed_incoming(rows)) return tl::unexpected(synced.error());
-    is_durable_ = synced.has_value();
     write_checkpoints(file_system);
     restore_copy(file_system);
   }
   is_loaded_ = true;
   return rows;
+}
+
+Result<void> TransferDatabase::make_durable(FileSystem& file_system) {
+  if (primary_.is_open()) return primary_.sync_log(file_system);
+  const Result<void> restored = restore_primary(file_system);
+  return restored || !copy_.is_open() ? restored : copy_.sync_log(file_system);
 }
 
 Result<void> TransferDatabase::read_files(FileSystem& file_system) {
@@ -224,7 +227,6 @@ CommitResult TransferDatabase::commit_changes(FileSystem& file_system,
     if (!copied) discard_copy(file_system, copied.error().error);
   }
   ++commit_number_;
-  is_durable_ = true;
   for (const StoreChange* change : changes) image_.apply_change(*change);
   restore_copy(file_system);
   return {};

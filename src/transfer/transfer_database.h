@@ -36,8 +36,9 @@ class TransferDatabase {
   [[nodiscard]] bool is_open() const { return primary_.is_open(); }
   /// Returns whether it was found or created, even if its files are lost now.
   [[nodiscard]] bool exists() const { return location_.has_value(); }
-  /// Returns whether a power loss would keep all rows.
-  [[nodiscard]] bool is_durable() const { return is_durable_; }
+  [[nodiscard]] bool has_record(TransferId id) const { return image_.has_record(id); }
+  /// Succeeds if a power loss would keep all rows. Precondition: `exists()`.
+  Result<void> make_durable(FileSystem& file_system);
   /// Returns a message about the latest damage, once, or an empty string.
   std::string take_damage_report() { return std::exchange(damage_report_, {}); }
 
@@ -70,7 +71,6 @@ class TransferDatabase {
   std::uint64_t commit_number_ = 0;
   std::optional<Location> location_;
   bool is_loaded_ = false;
-  bool is_durable_ = true;
   bool has_space_for_copy_ = true;
   bool keeps_damaged_primary_ = false;  ///< It may have rows that the load did not reach.
   std::string damage_report_;

@@ -351,7 +351,7 @@ class TransferManager::Implementation {
   }
 
   void restore_rows(Result<StoreRows> rows, TimePoint now) {
-    context_.load_error = rows ? std::nullopt : std::optional(rows.error());
+    context_.load_error = rows ? context_.store->get_migration_error() : rows.error();
     if (!rows) return;
     std::ranges::sort(rows->failures, {}, &StoredFailure::sequence);
     for (const StoredFailure& failure : rows->failures) {

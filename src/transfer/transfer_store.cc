@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "transfer/file_names.h"
-#include "transfer/legacy_records.h"
+#include "transfer/legacy_migration.h"
 #include "transfer/partial_path.h"
 #include "transfer/space_reserve.h"
 
@@ -31,6 +31,11 @@ std::map<std::string, DirectoryIdentity> TransferStore::get_directory_identities
   return directory_identities_;
 }
 
+std::optional<Error> TransferStore::get_migration_error() {
+  const std::scoped_lock lock(mutex_);
+  return migration_error_;
+}
+
 std::string TransferStore::get_damage_report() {
   if (!has_damage_report_) return {};
   const std::scoped_lock lock(mutex_);
@@ -47,11 +52,21 @@ void TransferStore::publish_damage_report() {
 
 Result<StoreRows> TransferStore::load_rows(FileSystem& file_system) {
   const std::scoped_lock database_lock(database_mutex_);
-  Result<StoreRows> rows = database_.load_rows(file_system);
-  load_result_ =
-      rows.and_then([&](StoreRows& loaded) { return migrate_legacy_records(file_system, loaded); });
+  Result<Migration> migration =
+      migrate_legacy_records(file_system, record_directory_, database_, get_uptime(), pending_ids_);
   publish_damage_report();
-  if (!load_result_) return tl::unexpected(load_result_.error());
+  if (!migration) {
+    if (!has_loaded_) load_result_ = tl::unexpected(migration.error());
+    return tl::unexpected(migration.error());
+  }
+  load_result_ = {};
+  Result<StoreRows> rows = std::move(migration->rows);
+  std::erase_if(rows->records, [&](const StoredTransferRecord& stored) {
+    const TransferId id = stored.record.id;
+    return migration->remaining_ids.contains(id) || (has_loaded_ && !pending_ids_.contains(id));
+  });
+  pending_ids_ = std::move(migration->remaining_ids);
+  if (std::exchange(has_loaded_, true)) rows->failures.clear();
   for (const StoredUptime& stored : rows->uptimes) raise_uptime(stored.uptime);
   for (auto& [record, save_uptime] : rows->records) {
     raise_uptime(save_uptime);
@@ -64,41 +79,11 @@ Result<StoreRows> TransferStore::load_rows(FileSystem& file_system) {
     return std::pair(stored.record.submission_index, stored.save_uptime);
   });
   const std::scoped_lock lock(mutex_);
+  migration_error_ = std::move(migration->error);
   for (const DirectoryIdentity& identity : rows->directories) {
     directory_identities_[identity.path] = identity;
   }
   return rows;
-}
-
-/// After a crash during the deletion of the files, the database has the right version of each row.
-Result<void> TransferStore::migrate_legacy_records(FileSystem& file_system, StoreRows& rows) {
-  remove_legacy_spare_file(file_system, record_directory_);
-  const Result<LegacyRecords> legacy = read_legacy_records(file_system, record_directory_);
-  if (!legacy) return tl::unexpected(legacy.error());
-  StoreChange change{legacy->rows};
-  std::set<TransferId> stored_ids;
-  if (!change.rows.records.empty()) {
-    for (const StoredTransferRecord& stored : rows.records) stored_ids.insert(stored.record.id);
-  }
-  std::erase_if(change.rows.records, [&](const StoredTransferRecord& stored) {
-    return stored_ids.contains(stored.record.id);
-  });
-  if (!rows.directories.empty()) change.rows.directories.clear();
-  if (!change.rows.records.empty()) {
-    const CommitResult committed =
-        database_.commit_changes(file_system, std::array{&std::as_const(change)});
-    Result<StoreRows> migrated =
-        committed.map_error([](const CommitError& failure) { return failure.error; }).and_then([&] {
-          return database_.load_rows(file_system);
-        });
-    if (!migrated) return tl::unexpected(migrated.error());
-    rows = std::move(*migrated);
-  }
-  // The rows must be durable first, which a load does not always ensure.
-  if (!legacy->rows.records.empty() && !database_.is_durable()) {
-    return make_error(ErrorCode::kIo, fmt::format("cannot synchronize {}", record_directory_));
-  }
-  return remove_legacy_records(file_system, record_directory_, *legacy);
 }
 
 std::vector<CommitResult> TransferStore::commit_changes(FileSystem& file_system,
