@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/address_family.h"
 #include "crypto/relay_authentication.h"
 #include "directory/server_address.h"
 
@@ -42,10 +43,6 @@ constexpr Duration kSustainedRttTolerance = 10ms;
 
 // A challenge that reports an IPv6 address is this much larger than an unpadded request.
 constexpr std::size_t kIpv6PaddingSize = 4;
-
-AddressFamily get_other_family(AddressFamily family) {
-  return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
-}
 
 Duration get_hedge_delay(const BindingState& state) {
   return std::max(kHedgeDelay, state.get_smoothed_rtt().value_or(0ms) * 3 / 2);

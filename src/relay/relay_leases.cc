@@ -1,5 +1,6 @@
 // The part of RelayServer that sends to other relays, and proves their addresses.
 
+#include "base/address_family.h"
 #include "crypto/pool_key.h"
 #include "relay/relay_server.h"
 
@@ -11,12 +12,13 @@ enum class LeaseMessageType : std::uint8_t { kChallenge = 1, kResponse = 2 };
 }  // namespace
 
 RelayLease* RelayServer::open_lease(ServerId server, const Input& input) {
-  const AddressFamily family = input.flow.local.get_family();
+  const ServerInfo* info = pool_map_->find_server(server);
+  if (info == nullptr) return nullptr;
+  AddressFamily family = input.flow.local.get_family();
+  if (!info->find_address(family, ServerPort::kRelay)) family = get_other_family(family);
   if (const auto entry = leases_.find({server, family}); entry != leases_.end())
     return &entry->second;
-  const ServerInfo* info = pool_map_->find_server(server);
-  const std::optional<SocketAddress> address =
-      info == nullptr ? std::nullopt : info->find_address(family, ServerPort::kRelay);
+  const std::optional<SocketAddress> address = info->find_address(family, ServerPort::kRelay);
   if (!address) return nullptr;
   // The request may have come over loopback, from a TCP tunnel, so the system selects the source.
   const std::array<std::uint8_t, 16> zeros{};

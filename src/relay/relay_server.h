@@ -114,7 +114,8 @@ class RelayServer final : private Downlink::Output {
   void copy_to_flows(const FanOutRequest& request, const SymmetricKey& key, const Input& input);
   /// Returns whether `request` is for this relay and is no replay, and counts it otherwise.
   bool accept_fan_out(const FanOutRequest& request);
-  /// Returns null if `server` has no address in the family of the fan-out request `input`.
+  /// Prefers the address family of the fan-out request `input`. Returns null for an unknown
+  /// `server`.
   RelayLease* open_lease(ServerId server, const Input& input);
   /// Any `traffic_class` but `kCheck` is media, which waits for a lease.
   void send_to_relay(ServerId server, std::uint32_t sender_serial, TrafficClass traffic_class,

@@ -22,9 +22,7 @@ NEAREST_SERVER_INDEX = 1
     not (shutil.which("tayga", path="/usr/sbin") and os.access("/dev/net/tun", os.W_OK)),
     reason="needs the package tayga and access to /dev/net/tun",
 )
-@pytest.mark.parametrize(
-    "has_ipv6", [True, pytest.param(False, marks=pytest.mark.xfail(reason="ops10-6"))]
-)
+@pytest.mark.parametrize("has_ipv6", [True, False])
 def test_listeners_lose_no_frames(lab, has_ipv6):
     start_nat64_gateway(lab, NAT64_PREFIX)
     name_server = NameServer(lab)

@@ -57,9 +57,7 @@ def list_media_times_s(host, start_time):
     ]
 
 
-@pytest.mark.parametrize(
-    "listener_count", [1, pytest.param(3, marks=pytest.mark.xfail(reason="ops10-1"))]
-)
+@pytest.mark.parametrize("listener_count", [1, 3])
 def test_former_address_of_a_server_gets_no_media(lab, listener_count):
     name_server = NameServer(lab)
     fleet = start_distant_fleet(lab, name_server, delay_ms=25)

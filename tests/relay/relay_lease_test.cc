@@ -53,6 +53,17 @@ TEST_F(RelayLeaseTest, LeaseOutlastsASilenceOnlyWhileTheRelayAnswers) {
   EXPECT_EQ(count_passed_copies(1s, /*is_answering=*/false), 0);
 }
 
+TEST_F(RelayLeaseTest, RequestOverIpv6ReachesARelayWithOnlyIpv4) {
+  alice_.address = parse_address("[2001:db8::2]:1000");
+  local_address_ = parse_address("[2001:db8::1]:7401");
+  const std::vector<SentDatagram> challenges = fan_out({BindingId{1}}, {}, ServerId{1});
+  local_address_ = parse_address("192.0.2.1:7401");
+  const std::vector<SentDatagram> sent = answer_relay_challenges(challenges);
+  ASSERT_THAT(sent, testing::SizeIs(1));
+  EXPECT_EQ(sent.front().flow.remote, parse_address("192.0.2.2:7401"));
+  EXPECT_TRUE(is_media_packet(decode_as<ForwardRequest>(sent.front()).packet));
+}
+
 TEST_F(RelayLeaseTest, ReflectedChallengeIsNoAnswer) {
   const SentDatagram challenge = fan_out({BindingId{1}}, {}, ServerId{1}).at(0);
   EXPECT_THAT(exchange_datagram(challenge.flow.remote, challenge.payload), testing::IsEmpty());

@@ -266,12 +266,14 @@ void RelayWorker::queue_datagram(const RelayOutput& output) {
       !is_proof_request(output)) {
     return;
   }
-  Port& port = *std::ranges::find(ports_, flow.local.get_family(), [](const Port& each) {
+  const auto port = std::ranges::find(ports_, flow.local.get_family(), [](const Port& each) {
     return each.socket.get_local_address().get_family();
   });
+  // Another relay may have only a family on which this one does not listen.
+  if (port == ports_.end()) return;
   DatagramHeader header{flow.remote};
-  if (flow.local != port.socket.get_local_address()) header.source = flow.local;
-  port.output.add_datagram(header, output.payload);
+  if (flow.local != port->socket.get_local_address()) header.source = flow.local;
+  port->output.add_datagram(header, output.payload);
 }
 
 }  // namespace roamlink
