@@ -9,6 +9,8 @@ namespace roamlink {
 
 /// How long media to one destination may go unanswered (P1), unless its path is slow.
 inline constexpr Duration kUnansweredMediaLimit = 300ms;
+/// Media has left all queues after this long, so a later answer shows that none of it went astray.
+inline constexpr Duration kMaxDeliveryDelay = 1s;
 /// Twice the longest one-way delay with which a frame meets the default deadline. A path with a
 /// longer RTT is *slow*.
 inline constexpr Duration kMaxVoiceRtt = 220ms;

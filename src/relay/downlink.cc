@@ -19,7 +19,19 @@ constexpr Duration kFrameInterval = 20ms;
 constexpr Duration kMaxEstimatedInterval = 3 * kFrameInterval;
 
 TimePoint get_unanswered_time(const Binding& binding, const Downlink::Packet& packet) {
-  return binding.hop->get_unanswered_time(binding.link, packet.delivery.handover);
+  return std::min(binding.hop->get_unanswered_time(binding.link, packet.delivery.handover),
+                  binding.hop->get_unanswered_time(binding.link, packet.delivery.shared_media));
+}
+
+/// A gateway delivers to an address of the listener that the relay does not see. That may be the
+/// address behind any other binding, or that of a direct path, so all have one limit.
+Downlink::Packet add_shared_media(Downlink::Packet packet, const Downlink::Context& context) {
+  if (std::ranges::none_of(context.bindings, is_gateway_link, &Binding::link)) return packet;
+  HandoverRecord& shared = packet.delivery.shared_media = {};
+  if (const HandoverRecord& handover = packet.delivery.handover; handover.suspended_links != 0)
+    shared = {.unanswered_time = kDistantPast, .receive_time = handover.receive_time};
+  for (const Binding* binding : context.bindings) binding->hop->share_unanswered_media(shared);
+  return packet;
 }
 
 LimitExtension get_extension(const Downlink::Packet& packet) {
@@ -66,7 +78,9 @@ bool needs_proof(const Binding& binding, const Downlink::Packet& packet, TimePoi
 }
 
 /// Returns whether the handover of `packet` soon suspends `binding`, which has no media to report.
-bool is_handover_expiring(const Binding& binding, const Downlink::Packet& packet, TimePoint now) {
+bool is_handover_expiring(const Binding& binding, Downlink::Packet packet, TimePoint now) {
+  // A link in use always has media in flight, which must not cost its standby a proof.
+  packet.delivery.shared_media = {};
   return !binding.hop->has_unanswered_media() && get_unanswered_time(binding, packet) != kNever &&
          binding.hop->is_answer_due(get_suspension_time(binding, packet, now), now);
 }
@@ -136,9 +150,10 @@ Downlink::Selection Downlink::select_links(const Packet& packet, const Context& 
   return {std::move(links)};
 }
 
-bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
+bool Downlink::send_packet(const Packet& original, LinkMask& sent_links,
                            const Context& context) const {
   const TimePoint now = context.now;
+  const Packet packet = add_shared_media(original, context);
   const Selection selection = select_links(packet, context);
   const Duration interval = packet.delivery.interval.value_or(Duration::zero());
   // A congested listener reports less often, and a lost report then delays a packet or two.

@@ -109,9 +109,9 @@ class Downlink {
   [[nodiscard]] DownlinkState get_state(const Binding& preferred, const Packet& packet,
                                         TimePoint now) const;
   [[nodiscard]] Selection select_links(const Packet& packet, const Context& context) const;
-  /// Sends `packet` on the selected links that are not in `sent_links`, and adds them there.
+  /// Sends `original` on the selected links that are not in `sent_links`, and adds them there.
   /// Returns whether P1 allows any selected link.
-  bool send_packet(const Packet& packet, LinkMask& sent_links, const Context& context) const;
+  bool send_packet(const Packet& original, LinkMask& sent_links, const Context& context) const;
   bool forward_voice(Packet packet, const Context& context);
   /// Removes the packets that are too old, or that leave no room for another.
   void remove_old_packets(TimePoint now);

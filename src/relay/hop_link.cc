@@ -101,6 +101,12 @@ TimePoint HopLink::get_unanswered_time(LinkId link, const HandoverRecord& handov
                   is_suspended ? answer_time_ : std::max(handover.unanswered_time, answer_time_));
 }
 
+void HopLink::share_unanswered_media(HandoverRecord& record) const {
+  if (!has_unanswered_media()) return;
+  record.unanswered_time = std::min(record.unanswered_time, unanswered_time_);
+  record.receive_time = std::max(record.receive_time, last_media_time_ + kMaxDeliveryDelay);
+}
+
 bool HopLink::is_answer_due(TimePoint expiry_time, TimePoint time) const {
   return time + 2 * (base_rtt_ + kAnswerMargin) >= expiry_time;
 }

@@ -33,6 +33,8 @@ struct Delivery {
   FlowOptions options;
   LinkId link{};  ///< For a packet outside PacketSpace::kRealtime.
   HandoverRecord handover;
+  /// Set by the Downlink: the unanswered media of the listener's links that may share an address.
+  HandoverRecord shared_media{};
 };
 
 /// Longer than a usual round trip, so that one proof answers a burst of packets.
@@ -59,6 +61,8 @@ class HopLink {
   [[nodiscard]] bool has_unanswered_former_address(TimePoint now) const;
   /// Returns the send time of the oldest media that is unanswered here or in `handover`, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time(LinkId link, const HandoverRecord& handover) const;
+  /// Makes the unanswered media count for every link to which `record` is applied.
+  void share_unanswered_media(HandoverRecord& record) const;
   [[nodiscard]] const LeaseRtt& get_lease_rtt() const { return lease_rtt_; }
   /// Returns the latest send time up to which the device has answered.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }

@@ -74,13 +74,11 @@ def test_media_to_the_former_address_of_the_only_server_stops(lab):
     assert duration_ms <= MAX_STRAY_DURATION_MS
 
 
-@pytest.mark.xfail(reason="core10-3", raises=AssertionError)
 def test_media_to_the_former_address_of_a_client_with_two_gateways_stops(lab, fleet):
     alice, _ = start_call_through_gateways(lab, fleet, gateway_count=2)
     assert measure_stray_duration_ms(lab, alice.mesh) <= MAX_STRAY_DURATION_MS
 
 
-@pytest.mark.xfail(reason="core10-3", raises=AssertionError)
 def test_media_to_the_former_address_of_a_phone_with_a_standby_on_its_wifi_stops(lab, fleet):
     wifi = lab.add_wifi(Nat.SYMMETRIC)
     fleet.add_phone("gateway", wifi=wifi, lte=lab.add_lte())

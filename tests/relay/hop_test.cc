@@ -135,6 +135,21 @@ TEST_F(HopTest, AsksForAProofInsteadOfReportingAQueueThatTheRoundTripContradicts
   EXPECT_EQ(send_voice().report.value().listener.value().queue_delay, 100ms);
 }
 
+TEST_F(HopTest, GatewayLinkSharesTheUnansweredTimeOfTheOtherLinks) {
+  links_[kFirstGatewayLinkId] = {parse_address("203.0.113.7:5000"), LinkRank::kLastResort};
+  bind_link(kFirstGatewayLinkId);
+  confirm_links();
+  const TimePoint answer_time = now_;
+  TimePoint last_media_time = kDistantPast;
+  while (now_ < answer_time + 2s) {
+    if (!send_voice().links.empty()) last_media_time = now_;
+  }
+  EXPECT_LE(last_media_time - (answer_time + 20ms), 300ms);
+
+  prove_link(kFirstGatewayLinkId);
+  EXPECT_THAT(send_voice().links, ElementsAre(kFirstGatewayLinkId));
+}
+
 TEST_F(HopTest, StartsOnBothLinksAgainAfterAShortPause) {
   confirm_links();
   flow_.fields.interval = {};

@@ -11,8 +11,6 @@ namespace {
 
 LinkMask get_link_bit(LinkId link) { return static_cast<LinkMask>(1U << to_underlying(link)); }
 
-// Media has left all queues after this long, so a later answer shows that none of it went astray.
-constexpr Duration kMaxDeliveryDelay = 1s;
 // A relay drops media that has waited for longer.
 constexpr Duration kMaxHoldDuration = 80ms;
 
