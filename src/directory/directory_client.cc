@@ -230,6 +230,10 @@ void DirectoryClient::remove_route(ConnectionId connection) {
   implementation_->relays_.remove_route(connection);
 }
 
+void DirectoryClient::record_route_use(ConnectionId connection, TimePoint now) {
+  implementation_->relays_.record_route_use(connection, now);
+}
+
 void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
   implementation_->registry_.publish_record(content, has_path, now);
   implementation_->finish_input(now);

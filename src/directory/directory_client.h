@@ -133,6 +133,8 @@ class DirectoryClient {
   /// Lets the home relays forward the media that is addressed to `connection`, on every link.
   void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);
   void remove_route(ConnectionId connection);
+  /// A relay that has lost the routes regains the most recently used ones first.
+  void record_route_use(ConnectionId connection, TimePoint now);
 
   /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
   /// `has_path` is false if the device cannot reach its peers, which raises the update's priority.

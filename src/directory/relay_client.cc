@@ -60,19 +60,26 @@ void RelayClient::handle_pool_map_change(TimePoint now) {
 
 void RelayClient::add_route(ConnectionId connection, RouteSecret secret, TimePoint now) {
   routes_[connection] = secret;
+  route_use_times_[connection] = now;
   for (HomeRelay& relay : pool_.relays) relay.routes.record_change(connection);
   register_routes(now);
 }
 
 void RelayClient::remove_route(ConnectionId connection) {
   if (routes_.erase(connection) == 0) return;
+  route_use_times_.erase(connection);
   for (HomeRelay& relay : pool_.relays) relay.routes.record_change(connection);
+}
+
+void RelayClient::record_route_use(ConnectionId connection, TimePoint now) {
+  const auto entry = route_use_times_.find(connection);
+  if (entry != route_use_times_.end()) entry->second = now;
 }
 
 void RelayClient::register_routes(TimePoint now) {
   for (HomeRelay& relay : pool_.relays) {
-    if (!pool_.keys || !relay.routes.has_pending_addition() ||
-        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random())) {
+    if (!pool_.keys || !relay.routes.is_update_due() ||
+        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random(), route_use_times_)) {
       continue;
     }
     for (const auto& link : links_) {
@@ -109,7 +116,7 @@ bool RelayClient::poll_quorum_restart() {
 void RelayClient::send_burst(TimePoint now) {
   proof_request_cookies_.store_values_within_budget(now);
   for (HomeRelay& relay : pool_.relays) {
-    if (pool_.keys) relay.routes.start_update(pool_.keys->binding_key, context_.get_random());
+    if (pool_.keys) relay.routes.start_update(pool_.keys->binding_key, context_.get_random(), route_use_times_);
   }
   for (const auto& link : links_) {
     if (link) link->send_burst(now);

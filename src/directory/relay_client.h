@@ -53,6 +53,7 @@ class RelayClient {
 
   void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);
   void remove_route(ConnectionId connection);
+  void record_route_use(ConnectionId connection, TimePoint now);
 
   void request_certificate(DeviceId peer, bool uses_gateways);
   void withdraw_certificate();
@@ -84,6 +85,7 @@ class RelayClient {
 
   DirectoryContext& context_;
   RouteMap routes_;
+  RouteUseTimes route_use_times_;
   PoolAccess pool_;
   std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
   ReplayMemory proof_request_cookies_;

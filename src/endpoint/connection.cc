@@ -35,6 +35,8 @@ constexpr Duration kBindingQueryInterval = 2s;
 constexpr Duration kBindingEvidenceDuration = 7s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
+// Spares most frames the lookup of their route.
+constexpr Duration kRouteUseInterval = 500ms;
 
 /// Returns false for most calls of a group, which repeats them by itself.
 bool awaits_keepalive(const CallState& call) {
@@ -431,6 +433,10 @@ TimePoint Connection::advance_channel(TimePoint now) {
     return now;
   }
   const bool has_new_paths = channel_->advance(now);
+  if (!channel_->can_defer_advance() && now - route_use_time_ >= kRouteUseInterval) {
+    context_.paths.directory.record_route_use(channel_->get_local_id(), now);
+    route_use_time_ = now;
+  }
   if (gate_->advance(channel_->has_confirmed_path(), now) || has_new_paths)
     context_.transfers.handle_paths_changed(peer_, now);
   // A member that has the call would take its timeout for a hang-up.

@@ -166,6 +166,7 @@ class Connection final : private Channel::Owner {
   /// When the channel that the peer has closed is dropped: once its last frames have expired.
   TimePoint peer_close_time_ = kNever;
   TimePoint lookup_time_ = kDistantPast;
+  TimePoint route_use_time_ = kDistantPast;  ///< As last told to the directory client.
   TimePoint binding_query_time_ = kDistantPast;
   TimePoint peer_binding_time_ = kDistantPast;  ///< When a relay last confirmed a binding.
   CallTable calls_;

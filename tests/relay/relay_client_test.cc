@@ -333,6 +333,29 @@ TEST_F(RelayClientTest, MoveCostsTheSameWithThousandsOfRoutes) {
   EXPECT_EQ(count_working_bindings(ConnectionId{2199}), 3);
 }
 
+TEST_F(RelayClientTest, RemovingMostRoutesInterruptsNoOther) {
+  for (std::uint32_t id = 1; id < 2200; ++id) client_.add_route(ConnectionId{id}, {}, now_);
+  add_link();
+  run_for(3s);
+  for (std::uint32_t id = 400; id < 2200; ++id) client_.remove_route(ConnectionId{id});
+  for (const TimePoint end_time = now_ + 12s; now_ < end_time;) {
+    for (const std::uint32_t id : {1, 200, 399})
+      ASSERT_EQ(count_working_bindings(ConnectionId{id}), 3) << id;
+  }
+  for (const auto& [id, relay] : relays_) EXPECT_EQ(relay->get_stats().route_count, 400);
+}
+
+TEST_F(RelayClientTest, RestartedRelaysRegainTheRoutesInUseFirst) {
+  for (std::uint32_t id = 1; id < 2200; ++id) client_.add_route(ConnectionId{id}, {}, now_);
+  add_link();
+  run_for(3s);
+  client_.record_route_use(ConnectionId{1100}, now_);
+  for (std::size_t index = 0; index < 3; ++index) start_relay(static_cast<ServerId>(index));
+  client_.refresh_bindings(kLink, now_);
+  run_for(250ms);
+  EXPECT_EQ(count_working_bindings(ConnectionId{1100}), 3);
+}
+
 TEST_F(RelayClientTest, RegistersARouteInOneOneWayDelayAndRepeatsALostUpdate) {
   add_link();
   run_for(1s);
