@@ -270,6 +270,10 @@ void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) 
   frames_.forget_transmissions();
   channel_.emplace(std::move(channel));
   channel_->set_has_transfers(is_retained_);
+  // From now on, a group's key may reach the peer.
+  for (const CallState& call : calls_.get_calls()) {
+    if (call.member) context_.events.emplace_back(GroupMemberEvent{call.id});
+  }
   context_.table.add_id(channel_->get_local_id(), *this);
   context_.table.add_reset_token(channel_->get_peer_reset_token(), *this);
   for (const SocketAddress& address : context_.peers.get_addresses(peer_)) {

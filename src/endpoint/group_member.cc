@@ -46,6 +46,7 @@ void GroupMember::attach_call(CallId id, std::uint64_t sequence, bool awaits_joi
   sequence_base_ = sequence_limit_;
   has_frames_ = true;
   exchange_.awaits_join = awaits_join;
+  exchange_.has_had_channel = has_channel();
   const std::optional<OpenCall> open = find_call();
   if (!open) return;
   open->call.member->sequence_offset = sequence;

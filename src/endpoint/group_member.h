@@ -42,8 +42,10 @@ class GroupMember {
   }
   /// Returns whether the key of `epoch` may have reached the member on its current call.
   [[nodiscard]] bool may_have_key(std::uint32_t epoch) const {
-    return exchange_.sent_epoch == epoch;
+    return exchange_.sent_epoch == epoch && (exchange_.has_had_channel || has_channel());
   }
+  /// Records that the call's connection has had keys, so that its updates may have left.
+  void record_channel() { exchange_.has_had_channel = true; }
   /// Returns a number above the `sequence` of every frame that `receive_frame` has returned.
   [[nodiscard]] std::uint64_t get_sequence_limit() const { return sequence_limit_; }
   /// Adds the counts of all its calls so far to `stats`.
@@ -92,6 +94,7 @@ class GroupMember {
   struct Exchange {
     NameSet sent_names;
     NameSet repeated_names;  ///< They are in `sent_names`, and due again.
+    bool has_had_channel = false;
     bool awaits_join = false;
     bool awaits_key_acknowledgement = false;
     bool has_sent_list = false;
@@ -105,6 +108,10 @@ class GroupMember {
     CallStats stats;  ///< As last seen, because a call that the peer closes is gone at once.
   };
 
+  [[nodiscard]] bool has_channel() const {
+    const std::optional<OpenCall> open = find_call();
+    return open && open->connection.get_channel() != nullptr;
+  }
   void set_state(MemberState state, std::optional<CloseReason> reason);
   /// Adds the changes that fit, and returns whether the member then has all of `names`.
   bool add_changes(const NameSet& names, GroupUpdate& update);

@@ -402,6 +402,7 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
                         },
                         [&](const GroupMemberEvent& change) {
                           timeout_ = kDistantPast;
+                          slot.member.record_channel();
                           if (!change.member.reason) return;
                           handle_closure(slot, *change.member.reason, now, /*is_temporary=*/true);
                         },

@@ -181,6 +181,17 @@ void PacketBuilder::send_control_packet(RealtimePayload payload, const PathSnaps
 }
 
 void PacketBuilder::send_call_list(const PathSnapshot& path, TimePoint now) {
+  // A due check would carry the list a second time.
+  auto check = std::ranges::find_if(due_packets_, [&](const DuePacket& packet) {
+    return packet.path == path.id && (packet.field_mask & get_bit(DueField::kLivenessCheck)) != 0;
+  });
+  if (check != due_packets_.end()) {
+    const DuePacket packet = std::move(*check);
+    due_packets_.erase(check);
+    DatagramBuffer buffer;
+    if (const std::optional<Transmit> transmit = build_packet(packet, buffer, now))
+      return links_.get_egress(path.link).send_datagram(*transmit, Priority::kRecovery, now);
+  }
   RealtimePayload payload;
   provider_.fill_field(DueField::kCallList, path, payload, now);
   if (!is_empty(payload)) send_control_packet(payload, path, now);
