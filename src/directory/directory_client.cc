@@ -260,6 +260,11 @@ void DirectoryClient::request_certificate(DeviceId peer, bool uses_gateways, Tim
 
 void DirectoryClient::withdraw_certificate() { implementation_->relays_.withdraw_certificate(); }
 
+void DirectoryClient::announce_device(TimePoint now) {
+  implementation_->beacons_.announce_device(now);
+  implementation_->finish_input(now);
+}
+
 void DirectoryClient::query_local_links(DeviceId peer, TimePoint now) {
   implementation_->beacons_.send_query(peer, now);
 }

@@ -156,6 +156,8 @@ class DirectoryClient {
   /// Tells the home relays that this device stops, so that its callers wait for no keepalive.
   void withdraw_certificate();
 
+  /// Sends a beacon on the local links, because many neighbors are about to look for this device.
+  void announce_device(TimePoint now);
   /// Asks only the local links for the certificate and the address of `peer`.
   void query_local_links(DeviceId peer, TimePoint now);
   /// As `query_local_links`, in the format of wire version 1.

@@ -169,6 +169,10 @@ void Connection::start_handshake(TimePoint now) {
   for (const SocketAddress& address : context_.peers.get_addresses(peer_)) {
     initiator_->add_address(address, std::nullopt, now);
   }
+  if (const PeerDirectory::Neighbor* neighbor = context_.peers.find_neighbor(peer_, now)) {
+    handle_certificate(neighbor->certificate, now);
+    record_local_route(neighbor->route, now);
+  }
 }
 
 void Connection::add_address(const SocketAddress& address, std::optional<LinkId> link,

@@ -162,6 +162,10 @@ bool Device::process_directory_events(TimePoint now) {
       },
       [&](const CertificateFound& event) {
         gateway_.handle_beacon(event, now);
+        if (event.local_route) {
+          peers_.record_neighbor({compute_device_id(event.certificate.name), event.certificate,
+                                  *event.local_route, now});
+        }
         handle_certificate(event.certificate, event.local_route, now);
         if (!event.is_bound) return;
         update_connection(compute_device_id(event.certificate.name), [&](Connection& connection) {

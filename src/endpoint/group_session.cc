@@ -30,7 +30,10 @@ GroupSession::GroupSession(GroupContext& context, Definition definition, TimePoi
       start_time_(now),
       has_connected_(!is_owner()) {
   replace_key();
-  if (definition_.owner) insert_member(*definition_.owner);
+  if (is_owner()) return;
+  insert_member(*definition_.owner);
+  // Without servers, each pair of members would need a query, and a link carries only 30 a second.
+  context_.connections.paths.directory.announce_device(now);
 }
 
 std::vector<MemberStatus> GroupSession::list_members() const {

@@ -33,6 +33,18 @@ class PeerDirectory {
   [[nodiscard]] Result<void> add_address(DeviceId peer, const SocketAddress& address);
   [[nodiscard]] std::span<const SocketAddress> get_addresses(DeviceId peer) const;
 
+  /// What a neighbor's beacon has said.
+  struct Neighbor {
+    DeviceId peer{};
+    Certificate certificate;
+    Route route;
+    TimePoint receive_time;
+  };
+
+  void record_neighbor(Neighbor neighbor);
+  /// Returns null unless `peer` has sent a beacon recently, and is not revoked.
+  [[nodiscard]] const Neighbor* find_neighbor(DeviceId peer, TimePoint now) const;
+
   /// Starts a lookup whose result goes to the application.
   [[nodiscard]] Result<LookupId> start_reported_lookup(std::string_view peer, TimePoint now);
   /// Starts a lookup for the connection to `peer`, unless one is in progress.
@@ -58,6 +70,7 @@ class PeerDirectory {
   absl::flat_hash_set<DeviceId> revoked_peers_;  ///< According to their last lookups.
   /// Each `Certificate::last_revocation_time_ms`, by serial. The cache may drop certificates.
   absl::flat_hash_map<std::uint32_t, std::uint64_t> revocation_times_ms_;
+  std::vector<Neighbor> neighbors_;  ///< Oldest first.
   std::size_t reported_lookup_count_ = 0;
   std::uint64_t last_lookup_id_ = 0;
 };
