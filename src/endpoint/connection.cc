@@ -139,6 +139,7 @@ void Connection::close(CloseReason reason, TimePoint now) {
 }
 
 void Connection::handle_revocation(TimePoint now) {
+  context_.peers.record_revocation(peer_);
   if (channel_) {
     context_.table.add_revoked_id(channel_->get_local_id());
     handle_reset(CloseReason::kRevoked, now);
@@ -146,7 +147,6 @@ void Connection::handle_revocation(TimePoint now) {
   }
   drop_keys();
   start_handshake(now);
-  is_peer_revoked_ = true;
 }
 
 void Connection::handle_reset(CloseReason reason, TimePoint now) {
@@ -162,7 +162,7 @@ void Connection::start_handshake(TimePoint now) {
       context_.paths, context_.keys, context_.pacer, peer_, local_id, [this] { request_advance(); },
       now);
   connect_time_ = now;
-  is_peer_revoked_ = is_peer_unregistered_ = has_version_1_record_ = is_pool_impaired_ = false;
+  is_peer_unregistered_ = has_version_1_record_ = is_pool_impaired_ = false;
   if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
     initiator_->set_certificate(*certificate, now);
   }
@@ -383,14 +383,22 @@ HandshakeInitiator::Demand Connection::get_handshake_demand() const {
   return demand;
 }
 
+void Connection::close_expired_calls(CloseReason reason, TimePoint now) {
+  std::vector<CallId> ids;
+  for (const CallState& call : calls_.get_calls()) {
+    // A group would take the reason as final, and never invite a replacement.
+    if (!call.member && now >= call.close_time) ids.push_back(call.id);
+  }
+  for (const CallId id : ids) calls_.close_call(id, reason);
+}
+
 TimePoint Connection::advance_handshake(TimePoint now) {
   // The wait for the pacer says nothing about the peer.
   connect_time_ = initiator_->get_start_time().value_or(now);
-  // A lookup that is still to come may find the certificate of a replacement.
-  const bool is_revoked =
-      is_peer_revoked_ || ((is_peer_unregistered_ || !context_.paths.links.has_reached_pool()) &&
-                           !initiator_->get_peer_serial() && context_.peers.is_revoked(peer_));
-  const bool is_unknown = (is_peer_unregistered_ || is_revoked) && !initiator_->get_peer_serial();
+  // Only the pool knows that a revoked peer has no replacement.
+  const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial();
+  if (!initiator_->get_peer_serial() && context_.peers.has_seen_revocation(peer_))
+    close_expired_calls(CloseReason::kRevoked, now);
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
   // Version 1 answers no initiation of a later one, and an outdated neighbor is sent none.
@@ -412,11 +420,10 @@ TimePoint Connection::advance_handshake(TimePoint now) {
     return now;
   }
   if (now >= failure_time) {
-    const CloseReason reason = is_revoked ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
+    const CloseReason reason =
+        context_.peers.is_revoked(peer_) ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
     if (is_unknown) calls_.close_calls(reason);
-    // Only the pool knows whether the peer has a replacement, for which a transfer must wait.
-    const bool is_final = is_unknown && is_peer_unregistered_;
-    release_transfers(is_final ? reason : CloseReason::kPeerUnreachable, now);
+    release_transfers(is_unknown ? reason : CloseReason::kPeerUnreachable, now);
     // A call that was opened later has its own timeout, and gets a new handshake.
     drop_keys();
     return now;

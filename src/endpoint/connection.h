@@ -131,6 +131,8 @@ class Connection final : private Channel::Owner {
   /// Closes the calls with kUnsupportedVersion. Transfers stay queued for the upgrade.
   void handle_version_mismatch(const std::string& description, TimePoint now);
   [[nodiscard]] HandshakeInitiator::Demand get_handshake_demand() const;
+  /// Closes the calls of two that have not connected in time with `reason`.
+  void close_expired_calls(CloseReason reason, TimePoint now);
   [[nodiscard]] TimePoint advance_handshake(TimePoint now);
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
   /// Lets the calls that have been connecting since `start_time` wait for the peer's next
@@ -151,7 +153,6 @@ class Connection final : private Channel::Owner {
   bool is_retained_ = false;
   bool is_transfer_retry_ = false;
   bool is_confirmed_ = false;
-  bool is_peer_revoked_ = false;
   bool is_peer_unregistered_ = false;
   bool has_version_1_record_ = false;  ///< The peer last registered with wire version 1.
   /// A call has failed to connect, and the peer has not been heard since.

@@ -51,9 +51,7 @@ def restart_with_copied_map(operator, phone):
     phone.start(wait_for="ready")
 
 
-@pytest.mark.parametrize(
-    "has_connection", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-3"))]
-)
+@pytest.mark.parametrize("has_connection", [False, True])
 def test_file_that_is_sent_after_the_replacement_arrives(lab, tmp_path, has_connection):
     operator, _, alice, bob = start_connected_phones(lab)
     bob.wifi.fail()
@@ -71,9 +69,7 @@ def test_file_that_is_sent_after_the_replacement_arrives(lab, tmp_path, has_conn
     assert poll_until((replacement.receive_directory / path.name).exists, 10), result.stderr
 
 
-@pytest.mark.parametrize(
-    "is_replaced", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-4"))]
-)
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_call_connects_when_the_first_link_comes_up(lab, is_replaced):
     operator, _, alice, bob = start_connected_phones(lab)
     if is_replaced:
@@ -90,9 +86,7 @@ def test_call_connects_when_the_first_link_comes_up(lab, is_replaced):
     assert has_event(result, "call_connected"), result.stderr
 
 
-@pytest.mark.parametrize(
-    "is_replaced", [False, pytest.param(True, marks=pytest.mark.xfail(reason="ops10-4"))]
-)
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_member_joins_a_group_on_a_mesh_when_it_comes_into_range(lab, is_replaced):
     operator, _, alice, bob = start_connected_phones(lab)
     if is_replaced:
