@@ -55,22 +55,33 @@ void PeerSender::handle_connected(PeerChannel& channel, TimePoint now) {
 }
 
 void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
+  if (paths_ && reason == TransferFailure::kRevoked) {
+    // The transfers of which the revoked phone has nothing wait for the next lookup, which may find
+    // a replacement.
+    for (const auto& transfer : active_) {
+      const TransferRecord& record = transfer->get_record();
+      if (record.acknowledged.size > 0 || record.may_be_delivered)
+        transfer->handle_disconnected(reason, now);
+    }
+    discard_aborts(now);
+    reason = TransferFailure::kPeerUnreachable;
+  }
   paths_.reset();
   if (reason == TransferFailure::kUnknownPeer && has_connected_) {
     reason = TransferFailure::kPeerUnreachable;
   }
   for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
   for (const auto& stream : preempted_streams_) stream->handle_disconnected(reason, now);
-  if (reason == TransferFailure::kRevoked) {
-    for (const Abort& abort : std::exchange(aborts_, {})) {
-      abort.transfer->discard_abort(now);
-    }
-  }
+  if (reason == TransferFailure::kRevoked) discard_aborts(now);
   if (reason != TransferFailure::kPeerUnreachable) {
     outage_ = {reason, 0, end_index_};
   } else if (!outage_) {  // A final reason ends only after the whole queue has been notified.
     outage_ = {reason, 0, std::numeric_limits<std::uint64_t>::max()};
   }
+}
+
+void PeerSender::discard_aborts(TimePoint now) {
+  for (const Abort& abort : std::exchange(aborts_, {})) abort.transfer->discard_abort(now);
 }
 
 void PeerSender::handle_paths_changed() {

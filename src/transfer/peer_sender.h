@@ -80,6 +80,7 @@ class PeerSender {
   bool obtain_slot(TimePoint now);
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
+  void discard_aborts(TimePoint now);
   [[nodiscard]] std::size_t get_sendable_abort_count() const;
   void confirm_abort(const AbortConfirmation& confirmation, TimePoint now);
   void requeue_lost_segments();
