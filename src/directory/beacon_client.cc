@@ -40,9 +40,11 @@ constexpr std::size_t kMaxStoredNonceCount = 1024;
 
 AddressFamily get_preferred_family(std::span<const SocketAddress> addresses) {
   // A wildcard address may stand for IPv4 through NAT64, which carries no multicast.
-  return std::ranges::min(addresses, {}, [](const SocketAddress& address) {
-        return std::pair(is_wildcard_address(address), address.get_family());
-      }).get_family();
+  return std::ranges::min(addresses, {},
+                          [](const SocketAddress& address) {
+                            return std::pair(is_wildcard_address(address), address.get_family());
+                          })
+      .get_family();
 }
 
 }  // namespace
@@ -302,7 +304,8 @@ void BeaconClient::advance(TimePoint now) {
     link.scheduled_time = --link.scheduled_count == 0 ? kNever : now + kScheduledInterval;
     if (link.is_scheduled_exempt) {
       link.announcement_time = now;
-      send_beacon({link.id, get_beacon_group(get_preferred_family(link.addresses))}, {.uplinks = link.uplinks}, now);
+      send_beacon({link.id, get_beacon_group(get_preferred_family(link.addresses))},
+                  {.uplinks = link.uplinks}, now);
     } else if (!link.is_scheduled_optional || link.periodic_budget.try_consume(1, now)) {
       announce_link(link, now);
     }

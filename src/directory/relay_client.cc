@@ -79,7 +79,8 @@ void RelayClient::record_route_use(ConnectionId connection, TimePoint now) {
 void RelayClient::register_routes(TimePoint now) {
   for (HomeRelay& relay : pool_.relays) {
     if (!pool_.keys || !relay.routes.is_update_due() ||
-        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random(), route_use_times_)) {
+        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random(),
+                                   route_use_times_)) {
       continue;
     }
     for (const auto& link : links_) {
@@ -116,7 +117,8 @@ bool RelayClient::poll_quorum_restart() {
 void RelayClient::send_burst(TimePoint now) {
   proof_request_cookies_.store_values_within_budget(now);
   for (HomeRelay& relay : pool_.relays) {
-    if (pool_.keys) relay.routes.start_update(pool_.keys->binding_key, context_.get_random(), route_use_times_);
+    if (pool_.keys)
+      relay.routes.start_update(pool_.keys->binding_key, context_.get_random(), route_use_times_);
   }
   for (const auto& link : links_) {
     if (link) link->send_burst(now);

@@ -52,7 +52,7 @@ class RouteRegistration {
   const RouteMap* routes_;
   absl::btree_set<ConnectionId> additions_;
   absl::btree_set<ConnectionId> removals_;  ///< Only of routes that an update has added.
-  std::optional<SymmetricKey> key_;  ///< After the last update; absent without a table.
+  std::optional<SymmetricKey> key_;         ///< After the last update; absent without a table.
   SymmetricKey hop_key_{};
   Bytes unacknowledged_update_;
   std::uint32_t revision_ = 0;
