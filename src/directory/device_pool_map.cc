@@ -12,7 +12,8 @@ constexpr std::uint8_t kRevocationsFormatVersion = 3;
 /// maps.
 constexpr std::uint8_t kMapBundleMarker = 0xff;
 constexpr std::size_t kMaxLengthSize = 10;
-/// The fingerprint of the identity's map when the device last stored a map.
+/// The fingerprints of the identity's map and of the stored one. It names both, because either of
+/// the two writes can fail alone.
 constexpr std::string_view kInitialMapCacheKey = "initial-map-fingerprint";
 /// Release 0.3.0 stored one other map under this key.
 constexpr std::string_view kLegacyOtherMapCacheKey = "other-pool-map";
@@ -70,9 +71,11 @@ std::shared_ptr<const PoolMap> decode_stored_map(ByteView encoded, const Authori
   return PoolMap::merge_revocations(map, *revocations);
 }
 
-Bytes encode_fingerprint(const PoolMap& map) {
-  Bytes encoded(sizeof(std::uint64_t));
-  ByteWriter(encoded).write(map.get_fingerprint());
+Bytes encode_fingerprints(const PoolMap& initial, const PoolMap& stored) {
+  Bytes encoded(2 * sizeof(std::uint64_t));
+  ByteWriter writer(encoded);
+  writer.write(initial.get_fingerprint());
+  writer.write(stored.get_fingerprint());
   return encoded;
 }
 
@@ -80,7 +83,7 @@ Bytes encode_fingerprint(const PoolMap& map) {
 bool outranks_initial_map(const PoolMap& stored, const PoolMap& initial, StateCache& cache) {
   if (stored.get_fingerprint() == initial.get_fingerprint()) return true;
   // The device has left this very map for the stored one.
-  if (cache.load_value(kInitialMapCacheKey) == encode_fingerprint(initial)) {
+  if (cache.load_value(kInitialMapCacheKey) == encode_fingerprints(initial, stored)) {
     return !initial.is_successor_of(stored);
   }
   return stored.has_newer_servers_than(initial);
@@ -89,7 +92,7 @@ bool outranks_initial_map(const PoolMap& stored, const PoolMap& initial, StateCa
 void store_map(const PoolMap& map, const DeviceIdentity& identity, StateCache& cache) {
   const Bytes revocations = encode_revocations(map.get_revocations(), identity.authority_key);
   cache.store_value(kRevocationsCacheKey, revocations);
-  cache.store_value(kInitialMapCacheKey, encode_fingerprint(*identity.pool_map));
+  cache.store_value(kInitialMapCacheKey, encode_fingerprints(*identity.pool_map, map));
   if (map.get_other_maps().empty() && map.get_revocations() == map.get_contents().revocations) {
     return cache.store_value(kPoolMapCacheKey, map.get_encoded());
   }

@@ -22,9 +22,7 @@ def make_immutable(path):
         subprocess.run(["chattr", "-i", path], check=True)
 
 
-@pytest.mark.parametrize(
-    "has_write_error", [pytest.param(True, marks=pytest.mark.xfail(reason="fix30-2")), False]
-)
+@pytest.mark.parametrize("has_write_error", [True, False])
 def test_phone_registers_with_a_pool_rebuilt_from_an_outdated_backup(lab, has_write_error):
     operator, servers = create_pool(lab)
     operator.check_command("fleet", "enroll", "alice", "lost")
