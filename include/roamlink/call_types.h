@@ -74,6 +74,8 @@ struct ReceivedFrame {
   /// A pause follows, which is no loss: the sender set `FrameOptions::ends_talkspurt`, or its path
   /// is too slow for the next frame. If the marked frame is lost, no other frame has the mark.
   bool ends_talkspurt = false;
+  /// For how much longer the frame is certain to be within `deadline`, whatever the error of `age`.
+  Duration remaining_time{};
 };
 
 struct CallStats {

@@ -167,9 +167,10 @@ typedef struct roamlink_frame {
   char speaker[ROAMLINK_MAX_NAME_SIZE + 1]; /* The sender in a group call, else empty. */
   int64_t deadline_us; /* The call's deadline, which either end may have changed. */
   bool ends_talkspurt; /* A pause follows, which is no loss. */
-  /* When `age_us` was measured, on CLOCK_MONOTONIC. A language runtime that may pause the thread
-   * before the call returns must add the time since then, and check the deadline again. */
+  /* For a language runtime that may pause the thread before the call returns. On CLOCK_MONOTONIC:
+   * when `age_us` was measured, and after when the frame may be past its deadline. */
   int64_t receive_time_us;
+  int64_t expiry_time_us;
 } roamlink_frame;
 
 typedef struct roamlink_call_stats {

@@ -153,6 +153,7 @@ roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t cal
     }
     if (output.struct_size >= sizeof(output)) {
       output.receive_time_us = to_microseconds(std::chrono::steady_clock::now().time_since_epoch());
+      output.expiry_time_us = output.receive_time_us + to_microseconds(received->remaining_time);
     }
     return ROAMLINK_OK;
   });

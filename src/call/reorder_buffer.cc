@@ -149,7 +149,8 @@ std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, Ti
                             .age = std::max(now - stored.timing.submit_time, Duration{}),
                             .payload = storage,
                             .is_fallback = stored.is_fallback,
-                            .ends_talkspurt = stored.ends_talkspurt};
+                            .ends_talkspurt = stored.ends_talkspurt,
+                            .remaining_time = stored.timing.expiry_time - now};
   ++stats_.delivered_frame_count;
   stats_.missed_frame_count += stored.sequence - delivery_limit_;
   delivery_limit_ = stored.sequence + 1;

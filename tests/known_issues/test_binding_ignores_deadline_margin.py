@@ -1,7 +1,7 @@
 """After a pause of its runtime, a binding must check a frame with the library's deadline margin.
 
-The binding compares only the estimated age with the deadline. On a route whose directions differ by
-28 ms, which P2 covers, that age is 14 ms too low. The control has a symmetric route.
+On a route whose directions differ by 28 ms, which P2 covers, the estimated age is 14 ms too low.
+The control has a symmetric route.
 """
 
 import sys
@@ -59,10 +59,7 @@ def start_script(phone, script):
     )
 
 
-@pytest.mark.parametrize(
-    "downlink_delay_ms",
-    [pytest.param(27, marks=pytest.mark.xfail(reason="fix30-1")), UPLINK_DELAY_MS],
-)
+@pytest.mark.parametrize("downlink_delay_ms", [27, UPLINK_DELAY_MS])
 def test_short_pauses_of_the_runtime_deliver_no_late_frames(lab, fleet, downlink_delay_ms):
     alice = fleet.add_phone("alice", wifi=lab.add_wifi(), start=False)
     alice.wifi.set_profile(replace(WIFI, delay_ms=UPLINK_DELAY_MS), Direction.UPLINK)

@@ -1,8 +1,4 @@
-"""A phone must follow a copied map of a rebuilt pool, also after one failed write.
-
-The phone stores `cache/initial-map-fingerprint` even if it cannot replace `newest-pool-map`. Later
-starts conclude that it has left the copied map for the former one, whose servers are gone.
-"""
+"""A phone must follow a copied map of a rebuilt pool, also after one failed write."""
 
 import shutil
 import subprocess

@@ -124,7 +124,7 @@ public class Call extends Session implements Closeable {
     try {
       frame = Native.receiveFrame(pointer, id, timeoutUs, target, offset);
       // A garbage collection stops this thread only after the native code has taken a frame.
-      while (frame != null && frame.age.compareTo(frame.deadline) > 0) {
+      while (frame != null && frame.isExpired) {
         frame = Native.receiveFrame(pointer, id, 0, target, offset);
       }
     } finally {

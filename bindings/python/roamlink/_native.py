@@ -125,6 +125,7 @@ Frame = define_struct(
     deadline_us=c_int64,
     ends_talkspurt=c_bool,
     receive_time_us=c_int64,
+    expiry_time_us=c_int64,
 )
 Member = define_struct(
     "roamlink_member", **dict.fromkeys(["name", "state", "reason"], c_char_p), can_hear=c_bool

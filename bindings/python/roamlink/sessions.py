@@ -88,8 +88,9 @@ class Call:
         def take_timely_frame(timeout_us: int) -> bool:
             while library.roamlink_receive_frame(self._handle, self.id, timeout_us, frame):
                 # The call may have waited for the GIL since it took the frame.
-                frame.age_us += time.monotonic_ns() // 1000 - frame.receive_time_us
-                if frame.age_us <= frame.deadline_us:
+                now_us = time.monotonic_ns() // 1000
+                if now_us <= frame.expiry_time_us:
+                    frame.age_us += now_us - frame.receive_time_us
                     return True
                 timeout_us = 0
             return False

@@ -131,7 +131,8 @@ std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
                received->is_fallback,
                std::string(received->speaker),
                received->deadline,
-               received->ends_talkspurt};
+               received->ends_talkspurt,
+               received->remaining_time};
       return true;
     }
     return !core_->get_call_stats(call).has_value();
