@@ -10,6 +10,8 @@ constexpr TimePoint kStart{100s};
 TEST(LeaseRttTest, LatestAnswersExtendOnlyTheLimitOfTheFramesAroundThem) {
   LeaseRtt rtt;
   rtt.add_sample(50ms, kStart);
+  rtt.add_sample(600ms, kStart + 19500ms);
+  EXPECT_EQ(rtt.get_limit(LimitExtension::kCurrentRtt, kStart + 19500ms), 300ms) << "one stall";
   rtt.add_sample(600ms, kStart + 20s);
   EXPECT_EQ(rtt.get_limit(LimitExtension::kCurrentRtt, kStart + 20s), 950ms);
   EXPECT_EQ(rtt.get_limit(LimitExtension::kCurrentRtt, kStart + 20400ms), 300ms);
