@@ -141,6 +141,16 @@ TEST_F(SelectPathsTest, CopiesByRoomModeAndPriority) {
   }
 }
 
+TEST_F(SelectPathsTest, FastPrimaryHasNoCopyUnlessItLosesFrames) {
+  links_[1].takes_copies = true;
+  get_path(kWifiFirstRelay) = make_path(kWifiFirstRelay, kWifi, ServerId{1}, 10ms);
+  get_path(kLteFirstRelay) = make_path(kLteFirstRelay, kLte, ServerId{1}, 30ms);
+  record_answer(kWifiFirstRelay, kNow);
+  EXPECT_THAT(update_plan().copies, IsEmpty());
+  get_path(kWifiFirstRelay).loss_ratio = 0.03F;
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
+}
+
 TEST_F(SelectPathsTest, KeepsThePrimaryUnlessAnotherIsClearlyCheaper) {
   update_plan();
   get_path(kWifiFirstRelay).cost = 60ms;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "call_core/internal/relay_flow.h"
 #include "call_core/internal/unanswered_media.h"
 
 namespace roamlink::call_core {
@@ -329,6 +330,21 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
   return rescue_delay - needs.deadline > tuning.max_gap_frames * needs.frame_interval;
 }
 
+/// Returns whether the frames of `primary`, which is not local, need copies on `standby`: it loses
+/// some, or after a failure their retransmissions there would be late.
+bool needs_copies(const PathSnapshot& primary, const PathSnapshot* standby,
+                  const StreamNeeds& needs) {
+  if (primary.kind != PathKind::kRelayed || standby == nullptr || needs.has_late_frames ||
+      primary.loss_ratio > kMaxLocalLossRatio) {
+    return true;
+  }
+  // The speaker misses a report, which takes about one RTT of its link and so as long as a frame.
+  const Duration detection_delay = kPrimaryRequestInterval + primary.base_delay;
+  // A group's copies have an entry for each listener, and are not worth a single frame.
+  const Duration tolerance = needs.prefers_fan_out ? needs.frame_interval : Duration{};
+  return detection_delay + standby->base_delay > needs.deadline + tolerance;
+}
+
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
@@ -342,12 +358,16 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool has_standby_room =
       standby != nullptr &&
       (standby->takes_copies || (needs.has_late_frames && !standby->uplink.is_congested));
+  bool is_protected = false;  // By retransmissions on the standby.
   if (const PathSnapshot* local = is_local ? selection.find_local_standby(primary) : nullptr) {
     const bool has_room = !local->is_congested && is_rescue_slow(primary, *local, needs, tuning);
     if (!is_confirmed || sends_steady_copy(needs, tuning, has_room)) add_copy(local);
-  } else if (standby != nullptr &&
-             (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
-    add_copy(selection.find_copy_path(primary, standby->id));
+  } else if (standby != nullptr) {
+    const PathSnapshot* path = selection.find_copy_path(primary, standby->id);
+    is_protected = !is_local && has_standby_room && !needs_copies(primary, path, needs);
+    if (!is_confirmed ||
+        sends_steady_copy(needs, tuning, has_standby_room && !is_local && !is_protected))
+      add_copy(path);
   }
   // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
   if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
@@ -369,9 +389,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   // A relay on the primary's own link reaches the listener's standby, which may also be faster.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
-      sends_steady_copy(
-          needs, tuning,
-          (primary.has_remote_standby || needs.has_late_frames) && !primary.is_congested);
+      sends_steady_copy(needs, tuning,
+                        (primary.has_remote_standby || needs.has_late_frames) &&
+                            !primary.is_congested && !is_protected);
   if (covers_listener ||
       (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
