@@ -24,7 +24,8 @@ enum class LimitExtension : std::uint8_t {
 
 /// The RTTs from which the limit for unanswered media follows. A past delay must not extend that
 /// limit, and a present one must. So the *base RTT* falls with one sample and rises only after
-/// `kRiseDuration` of slow ones, and the *current RTT* counts only while samples keep arriving.
+/// `kRiseDuration` of slow ones, and the *current RTT* counts only while delayed samples keep
+/// arriving.
 class LeaseRtt {
  public:
   static constexpr Duration kRiseDuration = 10s;
@@ -34,9 +35,10 @@ class LeaseRtt {
   /// The first sample sets the base RTT, unless `set_base_rtt` has.
   void add_sample(Duration rtt, TimePoint now) {
     rtt = std::max(rtt, Duration{1});
-    const bool is_continuous =
-        now - sample_time_ <= kUnansweredMediaLimit && rtt < 2 * current_ && current_ < 2 * rtt;
-    current_ = is_continuous ? (3 * current_ + rtt) / 4 : rtt;
+    const bool continues_delay =
+        delay_time_ != kNever && rtt > kMinDelayedRtt && now - sample_time_ <= kMaxSampleInterval;
+    current_ = continues_delay ? (3 * current_ + rtt) / 4 : rtt;
+    if (!continues_delay) delay_time_ = rtt > kMinDelayedRtt ? now : kNever;
     sample_time_ = now;
     if (base_ == Duration{}) return set_base_rtt(rtt);
     if (rtt <= std::max(base_, kMaxVoiceRtt)) return set_base_rtt(std::min(base_, rtt));
@@ -59,6 +61,7 @@ class LeaseRtt {
   /// Returns the RTT that `extension` admits for media that is unanswered since `unanswered_time`.
   [[nodiscard]] Duration get_rtt(LimitExtension extension, TimePoint unanswered_time) const {
     const bool is_current = extension == LimitExtension::kCurrentRtt &&
+                            delay_time_ <= sample_time_ - kMinDelayDuration &&
                             unanswered_time <= sample_time_ + kUnansweredMediaLimit;
     return is_current ? std::max(base_, current_) : base_;
   }
@@ -71,9 +74,17 @@ class LeaseRtt {
   }
 
  private:
+  /// Jitter takes single samples of a slow path this far below `kMaxVoiceRtt`.
+  static constexpr Duration kMinDelayedRtt = kMaxVoiceRtt * 3 / 4;
+  /// The answers that one stall of a radio has delayed arrive within less.
+  static constexpr Duration kMinDelayDuration = 500ms;
+  /// Outlasts a suspension and the proof that ends it.
+  static constexpr Duration kMaxSampleInterval = 2s;
+
   Duration base_{};
   Duration current_{};
   TimePoint sample_time_ = kDistantPast;
+  TimePoint delay_time_ = kNever;  ///< Since then, all samples have exceeded `kMinDelayedRtt`.
   /// Of the consecutive slow samples above `base_`: their least, the first time, and their count.
   Duration rise_rtt_{};
   TimePoint rise_time_;
