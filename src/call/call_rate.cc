@@ -12,6 +12,10 @@ namespace {
 // Smaller changes raise no event.
 constexpr float kMinBitrateChange = 0.25F;
 constexpr float kMinOnTimeChange = 0.05F;
+// A listener on a crowded link reports every 2 s.
+constexpr Duration kReportTimeout = 2300ms;
+// The loss of fewer frames at the end of a talkspurt does not show that the peer hears nothing.
+constexpr std::int32_t kMinRequestedFrameCount = 25;
 // Half of the distance that a truncated sequence number covers.
 constexpr std::uint32_t kMaxUnreportedFrameCount = 1U << (kFrameSequenceBits - 2);
 
@@ -40,17 +44,32 @@ void CallRate::report_bitrate(const Context& context, float share) {
   context.events.emplace_back(TargetBitrateEvent{context.call, bitrate});
 }
 
+void CallRate::record_sent_frame(std::uint64_t sequence, Duration deadline, TimePoint now) {
+  sent_count_ = static_cast<std::uint32_t>(sequence + 1);
+  report_timeout_ = kReportTimeout + deadline;
+  request_time_ = std::min(request_time_, now + report_timeout_);
+}
+
+TimePoint CallRate::get_request_time() const {
+  const auto unjudged_count = static_cast<std::int32_t>(sent_count_ - judged_count_);
+  return unjudged_count >= kMinRequestedFrameCount ? request_time_ : kNever;
+}
+
 std::uint64_t CallRate::handle_report(CallId call, const ReceptionReport& report,
-                                      EventQueue& events) {
-  if (report.frame_count <= reception_.frame_count ||
+                                      EventQueue& events, TimePoint now) {
+  if (report.frame_count < reception_.frame_count ||
       report.on_time_count < reception_.on_time_count) {
     return 0;
   }
+  const bool has_new_frames = report.frame_count > judged_count_;
+  if (!has_new_frames && now < get_request_time()) return 0;
   const std::uint64_t on_time_count = report.on_time_count - reception_.on_time_count;
-  const float ratio = std::min(static_cast<float>(on_time_count) /
-                                   static_cast<float>(report.frame_count - reception_.frame_count),
-                               1.F);
+  const std::uint32_t frame_count = has_new_frames ? report.frame_count : sent_count_;
+  const float ratio = std::min(
+      static_cast<float>(on_time_count) / static_cast<float>(frame_count - judged_count_), 1.F);
   reception_ = report;
+  judged_count_ = frame_count;
+  request_time_ = judged_count_ == sent_count_ ? kNever : now + report_timeout_;
   if (std::abs(ratio - reported_on_time_ratio_) >= kMinOnTimeChange) {
     reported_on_time_ratio_ = ratio;
     events.emplace_back(ReceptionReportEvent{call, ratio});

@@ -56,6 +56,51 @@ class SilentListenerTest : public testing::Test {
   Phone& bob = network.add_phone("bob");
 };
 
+TEST_F(SilentListenerTest, MemberThatGetsNoFrameCannotHear) {
+  network.add_phone("carol");
+  network.run_for(3s);
+  const std::array<std::string, 2> members{"bob", "carol"};
+  const CallId call = alice.core->open_group_call(members, {}, network.now).value();
+  network.run_for(3s);
+  const auto can_hear = [&](std::string_view name) {
+    bool result = false;
+    for (const auto& event : alice.get_events<GroupMemberEvent>()) {
+      if (event.member.name == name) result = event.member.can_hear;
+    }
+    return result;
+  };
+  drop_datagrams(has_media);
+  network.talk(alice, call, 50);
+  network.run_for(2500ms);
+  EXPECT_FALSE(can_hear("bob"));
+  EXPECT_TRUE(can_hear("carol"));
+
+  drop_datagrams([](const RecordedDatagram&) { return false; });
+  network.talk(alice, call, 50);
+  network.run_for(1s);
+  EXPECT_TRUE(can_hear("bob"));
+}
+
+TEST_F(SilentListenerTest, TotalLossDuringATalkspurtIsReported) {
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 100);
+  drop_datagrams(has_media);
+  network.talk(alice, call, 225);
+  EXPECT_THAT(list_on_time_ratios(), testing::ElementsAre(0));
+}
+
+TEST_F(SilentListenerTest, LostReceptionReportIsNoLossOfFrames) {
+  const CallId call = network.connect(alice, bob);
+  network.talk(alice, call, 40);
+  network.run_for(100ms);
+  bob.can_send = false;
+  network.run_for(1s);
+  bob.can_send = true;
+  network.run_for(5s);
+  EXPECT_THAT(list_on_time_ratios(), testing::IsEmpty());
+  EXPECT_EQ(alice.core->get_call_stats(call).value().peer_on_time_frame_count, 40);
+}
+
 TEST_F(SilentListenerTest, QuickRestartClosesTheCallWithinASecondAndAHalf) {
   const CallId call = network.connect(alice, bob);
   network.talk(alice, call, 100);

@@ -32,6 +32,14 @@ std::uint64_t compute_signature(std::span<const call_core::LinkSnapshot> links) 
   return signature;
 }
 
+/// Returns when the peer must be asked for the reception reports of `calls`, or `kNever`.
+TimePoint get_report_request_time(const CallTable& calls) {
+  TimePoint time = kNever;
+  for (const CallState& call : calls.get_calls())
+    time = std::min(time, call.rate.get_request_time());
+  return time;
+}
+
 bool has_only_frames(const RealtimePayload& payload) {
   return !payload.frames.empty() && !payload.challenge && payload.responses.empty() &&
          !payload.feedback && !payload.acknowledgement && payload.call_list.empty() &&
@@ -148,6 +156,7 @@ void Channel::Implementation::fill_field(DueField field, const call_core::PathSn
     }
     case DueField::kLivenessCheck:
       if (!liveness_.has_check()) return;
+      payload.requests_feedback = now >= get_report_request_time(calls_);
       attach_challenge(path.id, payload, now);
       // The peer answers a search through a relay without the candidates.
       if (liveness_.is_in_doubt() && path.kind == call_core::PathKind::kRelayed) return;
@@ -238,6 +247,7 @@ std::optional<Priority> Channel::Implementation::get_check_priority(TimePoint no
       !calls_.is_empty() &&
       (receiver_.needs_check() || !clock_.get_clock().is_bounded() || needs_precise_clock(now));
   if (state_.has_due_calls() || needs_round_trip) return Priority::kRecovery;
+  if (now >= get_report_request_time(calls_)) return Priority::kUpkeep;
   // The candidates of a silent connection wait for its next keepalive.
   if (!state_.has_due_candidates() || !may_announce_candidates(now)) return std::nullopt;
   if (has_transfers_ || needs_direct_standby(now)) return Priority::kRecovery;
@@ -296,7 +306,9 @@ bool Channel::Implementation::needs_review(TimePoint now) const {
 TimePoint Channel::Implementation::get_review_time() const {
   const TimePoint pause_time = submit_time_ + kFinalReviewDelay;
   const TimePoint silence_time = submit_time_ + kVoiceDuration;
+  const TimePoint request_time = get_report_request_time(calls_);
   return std::min({paths_.get_next_timeout(), liveness_.get_next_timeout(),
+                   request_time > review_time_ ? request_time : kNever,
                    pause_time > review_time_     ? pause_time
                    : silence_time > review_time_ ? silence_time
                                                  : kNever});

@@ -172,7 +172,12 @@ void FrameReceiver::handle_payload(const IncomingPacket& packet, const RealtimeP
   record_number(packet.content.packet_number, packet.link);
   shorten_deadlines();
   if (!payload.responses.empty()) retry_rejected_frames(now);
-  if (payload.frames.empty()) return;
+  if (payload.frames.empty()) {
+    if (!payload.requests_feedback) return;
+    // Every call then counts as unreported, even one that has never had a frame.
+    for (CallState& call : calls_.get_calls()) call.report_time = kDistantPast - kReceptionInterval;
+    return mark_feedback(reverse_path, now);
+  }
   if (now - std::exchange(packet_time_, now) > kMinUncheckedGap &&
       !payload.frames.front().has_no_predecessor) {
     backlog_end_time_ = now + kBacklogDuration;

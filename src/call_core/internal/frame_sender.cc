@@ -170,7 +170,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   if (!feedback.reception) return;
   if (CallState* call = sessions_.calls.find_call(feedback.reception->call)) {
     call->stats.peer_on_time_frame_count +=
-        call->rate.handle_report(call->id, *feedback.reception, sessions_.events);
+        call->rate.handle_report(call->id, *feedback.reception, sessions_.events, now);
   }
 }
 
@@ -295,6 +295,7 @@ void FrameSender::send_packet(CallState& call, std::span<const PendingFrame* con
     if (!packet.empty() && packet.back()->sequence + 1 != frame.sequence) packet.clear();
     packet.push_back(&frame);
   }
+  call.rate.record_sent_frame(frames.back()->sequence, call.entry.options.deadline, now);
   const std::size_t new_count = std::min(frames.size(), packet.size());
   call.stats.redundant_copy_count += (1 + plan_.copies.size()) * packet.size() - new_count;
   builder_.queue_frames({.frames = packet,
