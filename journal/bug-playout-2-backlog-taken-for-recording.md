@@ -5,4 +5,4 @@
 - **Cause:** Only the size of a block told a recording from live samples.
 - **Fix:** A long block is live if it follows a live one and matches the time since, within 40 ms.
 - **Cost:** Python and the JVM cut a block of 400 ms or more into slices, which still pass for a recording.
-- **Test:** `CallAudioTest.SendsAMicrophonesBacklogWithItsAge`.
+- **Test:** `CallAudioTest.SendsAMicrophonesBacklogWithItsAge`. `tests/known_issues/test_audio_backlog_in_slices.py` is expected to fail.

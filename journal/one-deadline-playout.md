@@ -34,6 +34,8 @@ In the lab, on three cores of a machine with a load average near 30.
 | Case | Result |
 |---|---|
 | A crew of seven in Python, blocks of 20 ms, all Wi-Fi fails; three runs | Each listener was delivered 298 of 300 frames, and 296 to 298 were counted in its output. None was late. |
+| The same with listeners in C++, on two cores | 296 to 298 delivered; at most 2 fewer counted, and none late |
+| The same with listeners on the JVM, on two cores | Two runs as in C++. In the third, two listeners had 294 and 295 of 298, under the target of 0.99, with one late frame each. The count of tone changes omits up to one frame. |
 | Blocks of 1,024 samples on paths of 52, 72 and 82 ms; three phases each | 500 of 500 heard in each run |
 | `bench.jvm.mouth_to_ear_bench`, two rounds | Medians of 110 to 122 ms, at most 129 (target 150) |
 | `bench.audio.mouth_to_ear_bench`, two rounds | Medians of 124 to 127 ms, at most 139; 59 of 60 clicks heard |
