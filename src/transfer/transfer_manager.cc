@@ -582,6 +582,13 @@ std::string TransferManager::get_storage_error() const {
   return "the stored transfers cannot be loaded: " + context.load_error->message;
 }
 
+bool TransferManager::is_receive_mount_missing(FileSystem& file_system) const {
+  const TransferContext& context = implementation_->get_context();
+  const TransferResult<void> mounted =
+      context.receive_directory->check_mounts(file_system, context.settings.receive_directory, "");
+  return !mounted && mounted.error().is_mount_missing;
+}
+
 void TransferManager::request_sync(SyncCallback callback) {
   implementation_->request_sync(std::move(callback));
 }
