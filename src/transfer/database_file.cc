@@ -15,11 +15,22 @@ namespace {
 constexpr int kPageSize = 1024;
 /// A checkpoint of this many pages fits the part of the space reserve that only updates may take.
 constexpr int kCheckpointPageCount = 512;
+/// Holds a log up to its checkpoint, or about 2,000 more records with short paths.
+constexpr std::uint64_t kPreallocatedSize = 576 << 10;
 constexpr const char* kLogSuffix = "-wal";
 
 Result<void> sync_file(FileSystem& file_system, const std::string& path) {
   return file_system.open_file(path, OpenMode::kRead).and_then([](const auto& file) {
     return file->sync();
+  });
+}
+
+Result<void> extend_file(FileSystem& file_system, const std::string& path, std::uint64_t size) {
+  return file_system.get_info(path).and_then([&](const FileInfo& info) -> Result<void> {
+    if (info.size >= size) return {};
+    return file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
+      return file->write(info.size, Bytes(size - info.size));
+    });
   });
 }
 
@@ -181,6 +192,18 @@ CommitResult DatabaseFile::commit_changes(FileSystem& file_system,
   return finish_write(file_system, std::move(result)).map_error([&](Error error) {
     return CommitError{std::move(error), may_be_committed};
   });
+}
+
+Result<void> DatabaseFile::preallocate_space(FileSystem& file_system) {
+  // SQLite ignores the bytes after the last frame, and after the last page that the header counts.
+  Result<void> result =
+      extend_file(file_system, path_ + kLogSuffix, kPreallocatedSize)
+          .and_then([&] { return connection_->query_value("PRAGMA page_count"); })
+          .and_then([&](const SqlValue& page_count) {
+            return extend_file(file_system, path_,
+                               std::get<std::int64_t>(page_count) * kPageSize + kPreallocatedSize);
+          });
+  return finish_write(file_system, std::move(result));
 }
 
 Result<void> DatabaseFile::write_checkpoint(FileSystem& file_system) {

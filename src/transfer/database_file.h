@@ -47,6 +47,9 @@ class DatabaseFile {
                               std::uint64_t commit_number);
   /// Empties the log, so that the next commit overwrites it. Closes the file as a commit does.
   Result<void> write_checkpoint(FileSystem& file_system);
+  /// Extends the file and its log, so that commits need no free space where an overwrite needs
+  /// none.
+  Result<void> preallocate_space(FileSystem& file_system);
 
  private:
   /// Of the file and its log, without the status change times.

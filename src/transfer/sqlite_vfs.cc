@@ -82,13 +82,8 @@ struct SqliteVfs::Callbacks {
                    SQLITE_IOERR_WRITE);
   }
 
-  static int truncate_file(sqlite3_file* handle, sqlite3_int64 size) {
-    OpenFile& file = get_open_file(handle);
-    return to_code(*file.vfs, open_for_writing(file).and_then([&] {
-      return file.writable_file->truncate(size);
-    }),
-                   SQLITE_IOERR_TRUNCATE);
-  }
+  /// A checkpoint would cut off the space that the database has preallocated.
+  static int keep_file_size(sqlite3_file* /*handle*/, sqlite3_int64 /*size*/) { return SQLITE_OK; }
 
   static int sync_file(sqlite3_file* handle, int /*flags*/) {
     OpenFile& file = get_open_file(handle);
@@ -113,7 +108,7 @@ struct SqliteVfs::Callbacks {
         .xClose = close_file,
         .xRead = read_file,
         .xWrite = write_file,
-        .xTruncate = truncate_file,
+        .xTruncate = keep_file_size,
         .xSync = sync_file,
         .xFileSize = get_file_size,
         .xLock = kIgnoreLock,

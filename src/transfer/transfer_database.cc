@@ -250,6 +250,13 @@ CommitResult TransferDatabase::commit_to_file(FileSystem& file_system, DatabaseF
   }
 }
 
+void TransferDatabase::reserve_commit_space(FileSystem& file_system) {
+  if (fill_space_reserve(file_system, directory_) && primary_.is_open() &&
+      !primary_.has_external_change(file_system)) {
+    std::ignore = primary_.preallocate_space(file_system);
+  }
+}
+
 void TransferDatabase::write_checkpoints(FileSystem& file_system) {
   for (DatabaseFile* file : {&primary_, &copy_}) {
     if (file->is_open()) std::ignore = file->write_checkpoint(file_system);

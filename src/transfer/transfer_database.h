@@ -31,6 +31,8 @@ class TransferDatabase {
   CommitResult commit_changes(FileSystem& file_system, std::span<const StoreChange* const> changes);
   /// Empties the write-ahead logs.
   void write_checkpoints(FileSystem& file_system);
+  /// Fills the space reserve, and preallocates space in the primary.
+  void reserve_commit_space(FileSystem& file_system);
   /// Makes the next commit create a copy that did not fit before.
   void retry_copy() { has_space_for_copy_ = true; }
   [[nodiscard]] bool is_open() const { return primary_.is_open(); }

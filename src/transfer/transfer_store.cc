@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "transfer/file_names.h"
+#include "transfer/file_operations.h"
 #include "transfer/legacy_migration.h"
 #include "transfer/partial_path.h"
 #include "transfer/space_reserve.h"
@@ -115,6 +116,21 @@ Result<void> TransferStore::prepare_commit(FileSystem& file_system) {
   });
 }
 
+CommitResult TransferStore::try_commit(FileSystem& file_system,
+                                       std::span<const StoreChange* const> changes) {
+  // The updates of an incoming transfer consume the reserve, so none starts in its freed space.
+  const bool starts_incoming = std::ranges::any_of(changes, [](const StoreChange* change) {
+    return change->priority == ChangePriority::kNewIncomingTransfer;
+  });
+  if (keeps_space_reserve_ && starts_incoming) {
+    const Result<void> filled = fill_space_reserve(file_system, record_directory_);
+    if (has_error(filled, ErrorCode::kLimitExceeded)) {
+      return tl::unexpected(CommitError{filled.error()});
+    }
+  }
+  return database_.commit_changes(file_system, changes);
+}
+
 void TransferStore::commit_requests(FileSystem& file_system,
                                     std::span<CommitRequest* const> requests) {
   std::vector<const StoreChange*> changes;
@@ -124,15 +140,15 @@ void TransferStore::commit_requests(FileSystem& file_system,
   const Result<void> prepared = prepare_commit(file_system);
   // After a checkpoint, a commit reuses the space of the logs.
   if (prepared && is_free_space_reserved(file_system)) database_.write_checkpoints(file_system);
-  const CommitResult result = prepared ? database_.commit_changes(file_system, changes)
-                                       : tl::unexpected(CommitError{prepared.error()});
+  const CommitResult result =
+      prepared ? try_commit(file_system, changes) : tl::unexpected(CommitError{prepared.error()});
   // A change that does not fit must not fail those that do.
   const bool commits_separately = prepared && !result && changes.size() > 1 &&
                                   result.error().error.code == ErrorCode::kLimitExceeded;
   for (CommitRequest* request : requests) {
     for (const StoreChange& change : request->changes) {
       CommitResult& own_result = request->results.emplace_back(
-          commits_separately ? database_.commit_changes(file_system, std::array{&change}) : result);
+          commits_separately ? try_commit(file_system, std::array{&change}) : result);
       if (!own_result) own_result.error().may_be_committed |= result.error().may_be_committed;
     }
   }
@@ -152,7 +168,7 @@ void TransferStore::save_uptime(FileSystem& file_system) {
   database_.retry_copy();
   commit_uptime(file_system);
   publish_damage_report();
-  if (keeps_space_reserve_) fill_space_reserve(file_system, record_directory_);
+  if (keeps_space_reserve_) database_.reserve_commit_space(file_system);
 }
 
 void TransferStore::commit_uptime(FileSystem& file_system) {
@@ -167,7 +183,7 @@ void TransferStore::keep_space_reserve(FileSystem& file_system) {
   if (!prepare_commit(file_system)) return;
   // On a full Btrfs, creating the database needs more space than changing it.
   if (!database_.is_open()) commit_uptime(file_system);
-  fill_space_reserve(file_system, record_directory_);
+  database_.reserve_commit_space(file_system);
 }
 
 Result<void> TransferStore::save_directory_identity(FileSystem& file_system,

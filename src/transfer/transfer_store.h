@@ -78,6 +78,7 @@ class TransferStore {
   [[nodiscard]] bool is_free_space_reserved(FileSystem& file_system);
   /// Precondition for these: `database_mutex_` is locked.
   Result<void> prepare_commit(FileSystem& file_system);
+  CommitResult try_commit(FileSystem& file_system, std::span<const StoreChange* const> changes);
   void commit_requests(FileSystem& file_system, std::span<CommitRequest* const> requests);
   void commit_uptime(FileSystem& file_system);
   void publish_damage_report();

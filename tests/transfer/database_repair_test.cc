@@ -64,7 +64,7 @@ class DatabaseRepairTest : public testing::Test {
 
   void fill_disk() {
     constexpr std::uint64_t kCapacity = 1 << 30;
-    fill_space_reserve(disk_, kRecordDirectory);
+    std::ignore = fill_space_reserve(disk_, kRecordDirectory);
     disk_.set_capacity(kCapacity);
     disk_.set_capacity(kCapacity - disk_.get_free_bytes("/").value());
   }
@@ -177,6 +177,43 @@ TEST_F(DatabaseRepairTest, FilesThatAreDeletedFromAFullDiskAreWrittenFromMemory)
     disk.restore_snapshot(disk_.take_snapshot());
     expect_records(disk, end_index);
   }
+}
+
+TEST_F(DatabaseRepairTest, SubmissionsFitAlthoughAnotherProgramTakesAllFreedSpace) {
+  constexpr std::uint64_t kSubmissionCount = 1000;
+  store_.keep_space_reserve(disk_);
+  store_.save_uptime(disk_);
+  disk_.set_capacity(0);
+  TransferStore store(kRecordDirectory);
+  for (std::uint64_t index = kEndIndex; index < kEndIndex + kSubmissionCount; index += 20) {
+    StoreChange change = make_change(index, 20);
+    change.priority = ChangePriority::kNewOutgoingTransfer;
+    ASSERT_THAT(store.commit_change(disk_, change), IsOk());
+  }
+  disk_.lose_power(0);
+  expect_records(disk_, kEndIndex + kSubmissionCount);
+}
+
+TEST_F(DatabaseRepairTest, NoIncomingTransferStartsInTheFreedSpaceOfTheReserve) {
+  store_.keep_space_reserve(disk_);
+  fill_disk();
+  ASSERT_TRUE(release_reserved_space(disk_, kRecordDirectory, ChangePriority::kUpdate));
+  disk_.put_file("/filler", SparseContent(1, 1));
+  std::array changes{make_change(0), make_change(kEndIndex)};
+  changes[0].priority = ChangePriority::kNewIncomingTransfer;
+  const std::vector<CommitResult> results = store_.commit_changes(disk_, changes);
+  EXPECT_FALSE(results[0]);
+  EXPECT_TRUE(results[1]);
+  disk_.set_capacity(1 << 30);
+  EXPECT_THAT(store_.commit_change(disk_, changes[0]), IsOk());
+}
+
+TEST_F(DatabaseRepairTest, ReserveNeedsNoSpaceBeyondItsOwn) {
+  constexpr std::uint64_t kCapacity = 1 << 30;
+  disk_.set_capacity(kCapacity);
+  disk_.set_capacity(kCapacity - disk_.get_free_bytes("/").value() + (2 << 20));
+  store_.keep_space_reserve(disk_);
+  EXPECT_NE(disk_.find_node(kRecordDirectory + "/reserve-7"), nullptr);
 }
 
 TEST_F(DatabaseRepairTest, BackupThatOverwritesTheOpenFilesUndoesNoCommit) {

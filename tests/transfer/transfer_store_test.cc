@@ -195,7 +195,7 @@ TEST(TransferStoreTest, DamagedDatabaseOnAFullDiskIsRebuiltInTheReserve) {
   VirtualFileSystem disk;
   disk.set_capacity(kCapacity);
   create_primary(disk, 200);
-  fill_space_reserve(disk, kRecordDirectory);
+  ASSERT_THAT(fill_space_reserve(disk, kRecordDirectory), IsOk());
   ASSERT_THAT(write_durably(disk, kDatabasePath, 10'240, Bytes(1024, 0x55)), IsOk());
   disk.set_capacity(kCapacity - disk.get_free_bytes("/").value());
   TransferStore store(kRecordDirectory);
