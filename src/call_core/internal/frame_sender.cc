@@ -76,7 +76,9 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   float level = 0;
   bool tolerates_queue = false;
   if (primary && tuning_.refuses_talkspurts) {
-    const std::pair conditions(primary->link, context.options.deadline);
+    const Conditions conditions{primary->link, primary->remote_link,
+                                links_.get_monitor(primary->link).get_move_time(),
+                                paths_.get_peer_candidates().version, context.options.deadline};
     if (std::exchange(stream.conditions, conditions) != conditions) stream.admission.end_refusal();
     // Where few devices share the queue, a call yields only if its own frames would be late.
     tolerates_queue =
@@ -87,9 +89,9 @@ bool FrameSender::admit_frame(CallState& call, CallRate::Context context, TimePo
   }
   const CallPriority priority =
       tolerates_queue ? CallPriority::kEmergency : context.options.priority;
-  if (!stream.admission.admit_frame(level, priority, context.random, now)) return false;
-  call.rate.end_refusal();
-  return true;
+  const bool is_admitted = stream.admission.admit_frame(level, priority, context.random, now);
+  if (is_admitted || stream.admission.has_new_refusal()) call.rate.end_refusal();
+  return is_admitted;
 }
 
 float FrameSender::get_share(TimePoint now) const { return get_share(find_primary(now), now); }
@@ -168,7 +170,7 @@ void FrameSender::handle_feedback(const RealtimePayload& payload, TimePoint now)
   if (!feedback.reception) return;
   if (CallState* call = sessions_.calls.find_call(feedback.reception->call)) {
     call->stats.peer_on_time_frame_count +=
-        call->rate.handle_report(call->id, *feedback.reception, sessions_.events);
+        call->rate.handle_report(call->id, *feedback.reception, sessions_.events, now);
   }
 }
 
@@ -293,6 +295,7 @@ void FrameSender::send_packet(CallState& call, std::span<const PendingFrame* con
     if (!packet.empty() && packet.back()->sequence + 1 != frame.sequence) packet.clear();
     packet.push_back(&frame);
   }
+  call.rate.record_sent_frame(frames.back()->sequence, call.entry.options.deadline, now);
   const std::size_t new_count = std::min(frames.size(), packet.size());
   call.stats.redundant_copy_count += (1 + plan_.copies.size()) * packet.size() - new_count;
   builder_.queue_frames({.frames = packet,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "call_core/internal/relay_flow.h"
 #include "call_core/internal/unanswered_media.h"
 
 namespace roamlink::call_core {
@@ -49,8 +50,8 @@ constexpr std::uint8_t kLocalRepeatCount = 2;
 /// In the order of preference.
 enum class Health : std::uint8_t {
   kTimely,
-  kShortage,
   kMarginal,
+  kShortage,
   kSlow,
   kUnshared,  ///< Direct, for a listener of a group whom a fan-out can serve.
   kSpeculative,
@@ -138,7 +139,7 @@ class PathSelection {
       return current;
     }
     const bool is_held = needs_.has_moved && current->kind != PathKind::kRelayed &&
-                         get_health(*current) <= Health::kShortage;
+                         get_health(*current) == Health::kTimely;
     // Base delays are no more exact than the jitter, and a change of relays costs a handover.
     const Duration error = current->kind == PathKind::kRelayed ? current->jitter : Duration{};
     const Duration margin = is_held ? kMaxFrameDeadline : std::max(kSwitchMargin, error);
@@ -245,8 +246,11 @@ class PathSelection {
     if (needs_.prefers_fan_out && path.kind == PathKind::kDirect && has_relayed_slack_)
       return Health::kUnshared;
     if (get_slack(path, needs_) < Duration{}) return Health::kSlow;
-    if (is_marginal(path)) return Health::kMarginal;
-    return path.has_shortage && needs_.has_low_priority ? Health::kShortage : Health::kTimely;
+    // Admission may refuse a talkspurt on such a path, so any timely path with room is better.
+    if ((path.has_shortage || path.level < 0) &&
+        (path.kind != PathKind::kLocal || needs_.has_low_priority))
+      return Health::kShortage;
+    return is_marginal(path) ? Health::kMarginal : Health::kTimely;
   }
 
   /// Returns whether `path` may be late while another is faster, whatever that one costs.
@@ -326,6 +330,21 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
   return rescue_delay - needs.deadline > tuning.max_gap_frames * needs.frame_interval;
 }
 
+/// Returns whether the frames of `primary`, which is not local, need copies on `standby`: it loses
+/// some, or after a failure their retransmissions there would be late.
+bool needs_copies(const PathSnapshot& primary, const PathSnapshot* standby,
+                  const StreamNeeds& needs) {
+  if (primary.kind != PathKind::kRelayed || standby == nullptr || needs.has_late_frames ||
+      primary.loss_ratio > kMaxLocalLossRatio) {
+    return true;
+  }
+  // The speaker misses a report, which takes about one RTT of its link and so as long as a frame.
+  const Duration detection_delay = kPrimaryRequestInterval + primary.base_delay;
+  // A group's copies have an entry for each listener, and are not worth a single frame.
+  const Duration tolerance = needs.prefers_fan_out ? needs.frame_interval : Duration{};
+  return detection_delay + standby->base_delay > needs.deadline + tolerance;
+}
+
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
                 const StreamNeeds& needs, const Tuning& tuning, PathPlan& plan) {
   const auto add_copy = [&](const PathSnapshot* path) {
@@ -339,12 +358,16 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   const bool has_standby_room =
       standby != nullptr &&
       (standby->takes_copies || (needs.has_late_frames && !standby->uplink.is_congested));
+  bool is_protected = false;  // By retransmissions on the standby.
   if (const PathSnapshot* local = is_local ? selection.find_local_standby(primary) : nullptr) {
     const bool has_room = !local->is_congested && is_rescue_slow(primary, *local, needs, tuning);
     if (!is_confirmed || sends_steady_copy(needs, tuning, has_room)) add_copy(local);
-  } else if (standby != nullptr &&
-             (!is_confirmed || sends_steady_copy(needs, tuning, has_standby_room && !is_local))) {
-    add_copy(selection.find_copy_path(primary, standby->id));
+  } else if (standby != nullptr) {
+    const PathSnapshot* path = selection.find_copy_path(primary, standby->id);
+    is_protected = !is_local && has_standby_room && !needs_copies(primary, path, needs);
+    if (!is_confirmed ||
+        sends_steady_copy(needs, tuning, has_standby_room && !is_local && !is_protected))
+      add_copy(path);
   }
   // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
   if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
@@ -366,9 +389,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
   // A relay on the primary's own link reaches the listener's standby, which may also be faster.
   const bool covers_listener =
       primary.kind == PathKind::kDirect && plan.copies.empty() &&
-      sends_steady_copy(
-          needs, tuning,
-          (primary.has_remote_standby || needs.has_late_frames) && !primary.is_congested);
+      sends_steady_copy(needs, tuning,
+                        (primary.has_remote_standby || needs.has_late_frames) &&
+                            !primary.is_congested && !is_protected);
   if (covers_listener ||
       (is_recovering && primary.kind != PathKind::kRelayed && !primary.is_congested)) {
     const PathSnapshot* path = selection.find_copy_path(primary, primary.link);
@@ -430,10 +453,11 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
   Duration slack = needs.deadline - primary.base_delay - get_packing_reserve(primary, needs) -
                    std::chrono::duration_cast<Duration>(kPackingJitterFactor * primary.jitter);
   // Packing shortens a queue, so it continues although the queue uses up its slack. Heavy jitter
-  // only looks like one.
-  const bool has_queue = ((is_scarce(primary) && needs.has_met_queue) ||
-                          (primary.is_congested && primary.has_full_link)) &&
-                         kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay;
+  // only looks like one, but causes no shortage.
+  const bool has_queue =
+      ((is_scarce(primary) && needs.has_met_queue) ||
+       (primary.is_congested && primary.has_full_link)) &&
+      (primary.level < 0 || kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay);
   if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
@@ -478,7 +502,7 @@ PathPlan select_paths(std::span<const PathSnapshot> paths, std::span<const LinkS
   if (needs.has_failed_over || (changes_link && suspect_time != kNever))
     add_faster_copy(selection, *primary, plan);
   // Devices that fail over together would double the load of a link whose room nobody knows.
-  const bool lacks_room = needs.has_failed_over || is_scarce(*primary);
+  const bool lacks_room = needs.has_failed_over || is_scarce(*primary) || needs.has_met_queue;
   if ((lacks_room && primary->state != PathState::kSuspect) || changes_link ||
       primary->queue_delay >= kLongQueueDelay) {
     const auto removed = std::ranges::remove(plan.copies, primary->link, [paths](PathId id) {
