@@ -150,11 +150,19 @@ void PathSet::mark_failed(Path& path, TimePoint now) {
 }
 
 bool PathSet::has_other_relay(const Path& path, TimePoint now) const {
+  // Unlike the listener's reports, its candidates exclude the route of the relay in use.
+  const auto is_timely = [&](const Path& other) {
+    return std::ranges::any_of(get_peer_candidates().links, [&](const LinkCandidates& link) {
+      const auto* binding =
+          std::ranges::find(link.bindings, other.get_relay(), &RelayBinding::server);
+      return !link.is_silent && binding != link.bindings.end() &&
+             demand_.is_timely(metrics_.get_relay_delay(other) + link.pool_delay +
+                               binding->extra_delay);
+    });
+  };
   return std::ranges::any_of(table_.get_paths(), [&](const Path& other) {
     return other.is_relayed() && other.link == path.link && other.far_end != path.far_end &&
-           !other.is_in_doubt() && !metrics_.has_relay_failed(other, now) &&
-           (demand_.is_timely(metrics_.get_base_delay(other)) ||
-            metrics_.get_base_delay(other) <= metrics_.get_base_delay(path) + kMinRelayedSlack);
+           !other.is_in_doubt() && !metrics_.has_relay_failed(other, now) && is_timely(other);
   });
 }
 
