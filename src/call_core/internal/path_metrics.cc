@@ -326,7 +326,11 @@ PathSnapshot PathMetrics::make_snapshot(const Path& path, TimePoint now) const {
     // The listener does not report its jitter, which is assumed to be the same.
     snapshot.jitter *= 2;
   } else {
-    apply_limit(get_path_limit(path, now), snapshot);
+    const LinkLimit limit = get_path_limit(path, now);
+    apply_limit(limit, snapshot);
+    // The path crosses the link, whose probes are rarer than the peer's feedback.
+    if (limit.is_fresh && limit.voice_time > link.uplink.voice_time)
+      snapshot.queue_delay = limit.queue_delay;
     snapshot.has_shortage =
         path.traffic && path.traffic->meter && path.traffic->meter->has_shortage();
   }
