@@ -25,8 +25,8 @@ constexpr double kMinWindowPacketCount = 4;
 constexpr double kRatePerWindowPacket = 4000;
 /// The part of a slow link that a file takes at first, and the most beside a silent call.
 constexpr double kSlowLinkShare = 0.3;
-/// The most that an allowance takes from a sender, 8 Mbit/s: the rate of over a hundred calls.
-constexpr double kMaxAllowanceDecrease = 1'000'000;
+/// The most that an allowance takes from a sender, 2 Mbit/s: the rate of about thirty calls.
+constexpr double kMaxAllowanceDecrease = 250'000;
 /// A slower sender, below 2 Mbit/s, may be one of many on its link, and grows more slowly.
 constexpr double kSharedRate = 250'000;
 /// A path with less than this part of the round trip, as within a LAN, has another bottleneck.
