@@ -228,6 +228,18 @@ TEST_F(RelayServerTest, ForwardsARouteOnlyToLinksWhoseProofIncludesIt) {
   EXPECT_TRUE(send_bind_request(other_link).back().has_packet(other_media_));
 }
 
+TEST_F(RelayServerTest, ForwardsVoiceOnlyToLinksWhoseProofIncludesItsRoute) {
+  bind_member(bob_);
+  Member other_link = bob_;
+  other_link.address = parse_address("203.0.113.5:5000");
+  other_link.request.link = LinkId{1};
+  bind_member(other_link);
+  update_routes(bob_, {.added = {{kOtherConnection}}});
+  send_bind_request(bob_);
+  send_bind_request(other_link);
+  EXPECT_THAT(get_recipients(other_link.get_binding_id(), other_media_), ElementsAre(bob_.address));
+}
+
 TEST_F(RelayServerTest, StopsARemovedRoute) {
   bind_member(bob_);
   ASSERT_THAT(get_recipients(bob_.get_binding_id(), media_), SizeIs(1));

@@ -7,6 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.sim.seed_gate.known_failures import load_known_failures
+from tests.sim.seed_gate.ranges import RANGES_PATH
+
 REPOSITORY = Path(__file__).parents[2]
 RANGES = "[small]\noriginal_seeds = [[1, 2]]\nadded_seeds = [[3, 6]]\n"
 # Prints a summary in which the even seeds fail CHECK.
@@ -203,3 +206,11 @@ def test_printed_command_reproduces_a_planted_defect(run_gate, build_directory, 
     command = failure[2].replace("SEED", failure[1])
     rerun = subprocess.run(command, shell=True, cwd=tmp_path, capture_output=True, text=True)
     assert "media_without_lease" in rerun.stdout
+
+
+def test_every_mark_of_the_gate_names_a_known_issue():
+    known_failures = load_known_failures(RANGES_PATH)
+    readme = (REPOSITORY / "README.md").read_text()
+    issues = {each.issue for each in (*known_failures.rows, *known_failures.late_seeds)}
+    assert {issue for issue in issues if f"\n| {issue} |" not in readme} == set()
+    assert {each.issue for each in known_failures.late_seeds} <= {"clock-1", "clock-2"}
