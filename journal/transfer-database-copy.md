@@ -18,7 +18,7 @@ of the open database. The store had one copy of each row, took the file at its p
 
 While the Endpoint runs, memory is the truth. Before each commit, the inode, size and modification time of the four files are compared with those after
 the previous one, and a file that differs is written again. That one rule covers a deleted log, a deleted directory, a restored backup and a client's checkpoint.
-It must not apply to another directory at the same path, so a lower mount depth, or another state directory without a database, fails the commit.
+It must not apply to another directory at the same path, so another mount depth, or another state directory without a database, fails the commit.
 
 An exclusive lock would answer clients with "database is locked", but needs a descriptor that is open for writing, which makes `mount -o remount,ro` fail.
 A shared lock keeps a client from its final checkpoint, and the comparison catches a client that writes.
@@ -30,6 +30,8 @@ The schema version stays 1, so release 0.4.0 can still open the primary. It upda
 - That the copy affects only time. Its log took space that incoming files had reserved, and four of five files that fitted failed. A commit now starts with a
   checkpoint when the free space is reserved.
 - That longer commits are harmless. A batch then collected 256 failures, whose events arrive at once. A batch now ends at 128 failures.
+- That only a lower mount depth means another directory. A disk that is mounted over `transfers/` after the start would have had its database
+  overwritten from memory.
 
 ## Cost
 

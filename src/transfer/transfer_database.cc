@@ -135,13 +135,18 @@ Result<void> TransferDatabase::check_files(FileSystem& file_system) {
   for (DatabaseFile* file : {&primary_, &copy_}) {
     if (file->is_open() && file->has_external_change(file_system)) changed_files.push_back(file);
   }
-  if (!location_ || (primary_.is_open() && changed_files.empty())) return {};
+  if (primary_.is_open() && changed_files.empty()) return {};
+  if (!location_) {
+    if (!file_system.get_info(primary_.get_path())) return {};
+    return make_error(ErrorCode::kIo, primary_.get_path() + " appeared after the Endpoint's start");
+  }
   // A disk that returns can have another device number, but has the files.
   const Location location = find_location(file_system);
-  if (location.mount_depth < location_->mount_depth ||
+  if (location.mount_depth != location_->mount_depth ||
       (location.parent_id != location_->parent_id && !file_system.get_info(primary_.get_path()))) {
-    return make_error(ErrorCode::kIo,
-                      fmt::format("{} was unmounted, moved or deleted", directory_));
+    return make_error(
+        ErrorCode::kIo,
+        fmt::format("{} was unmounted, covered by a mount, moved or deleted", directory_));
   }
   location_ = location;
   for (DatabaseFile* file : changed_files) {
@@ -172,11 +177,12 @@ Result<void> TransferDatabase::restore_primary(FileSystem& file_system) {
   if (exists() && !copy_.is_open() && check_existence(file_system, path).value_or(true)) {
     result = write_file(file_system, copy_, ChangePriority::kUpdate);
   }
+  if (!location_) location_ = find_location(file_system);
   if (result && std::exchange(keeps_damaged_primary_, false)) {
     std::ignore = file_system.replace_file(path, path + kDamagedSuffix);
   }
-  return result.and_then([&] { return write_file(file_system, primary_, ChangePriority::kUpdate); })
-      .map([&] { location_ = find_location(file_system); });
+  return result.and_then(
+      [&] { return write_file(file_system, primary_, ChangePriority::kUpdate); });
 }
 
 void TransferDatabase::restore_copy(FileSystem& file_system) {

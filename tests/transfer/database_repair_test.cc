@@ -276,6 +276,22 @@ TEST_F(DatabaseRepairTest, CommitFailsWhileTheStateDirectoryIsUnmounted) {
   expect_records(disk_, kEndIndex + 1);
 }
 
+TEST_F(DatabaseRepairTest, DatabaseOfALateMountIsNotOverwritten) {
+  for (const bool has_committed : {false, true}) {
+    VirtualFileSystem disk;
+    TransferStore store(kRecordDirectory);
+    ASSERT_THAT(store.load_rows(disk), IsOk());
+    if (has_committed) store.keep_space_reserve(disk);
+    disk.set_mount_point(kRecordDirectory);
+    for (const std::string& path : kDatabaseFilePaths) {
+      disk.put_file(path, disk_.find_node(path)->content);
+    }
+    EXPECT_FALSE(store.commit_change(disk, make_change(0)));
+    store.save_uptime(disk);
+    expect_records(disk);
+  }
+}
+
 TEST(PosixDatabaseTest, CommitFailsWhileTheStateDirectoryIsRenamed) {
   const TemporaryDirectory directory;
   const std::filesystem::path state_path = directory.get_path() / "state";
