@@ -53,20 +53,6 @@ auto rank_control_path(const PathSnapshot& path) {
                     path.state == PathState::kSuspect, path.is_relay_in_doubt, path.cost);
 }
 
-/// Returns whether a link that could take copies of the direct `primary` carries none. Only a
-/// missing answer then moves the frames there in time.
-bool has_idle_standby(const Path& primary, std::span<const Path> paths,
-                      std::span<const LinkSnapshot> links, TimePoint now) {
-  const auto takes_copies = [&](const LinkSnapshot& link) {
-    return link.id != primary.link && link.takes_copies;
-  };
-  const auto has_copies = [&](const Path& path) {
-    return &path != &primary && path.traffic && now - path.traffic->voice_time < kPauseDuration;
-  };
-  return primary.kind == PathKind::kDirect && std::ranges::any_of(links, takes_copies) &&
-         std::ranges::none_of(paths, has_copies);
-}
-
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
 /// if it has a backlog and no standby could take the frames.
 Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
@@ -421,8 +407,6 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
     interval =
         std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt * 5 / 4) -
         packing_delay / 2;
-    if (is_primary && has_idle_standby(*path, table_.get_paths(), links_.get_snapshots(), now))
-      interval = std::min(interval, kPrimaryRequestInterval);
   } else if (is_primary) {
     interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }

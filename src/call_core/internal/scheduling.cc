@@ -334,17 +334,15 @@ bool is_rescue_slow(const PathSnapshot& primary, const PathSnapshot& standby,
 /// some, or after a failure their retransmissions there would be late.
 bool needs_copies(const PathSnapshot& primary, const PathSnapshot* standby,
                   const StreamNeeds& needs) {
-  if (standby == nullptr || needs.has_late_frames || primary.loss_ratio > kMaxLocalLossRatio)
+  if (primary.kind != PathKind::kRelayed || standby == nullptr || needs.has_late_frames ||
+      primary.loss_ratio > kMaxLocalLossRatio) {
     return true;
-  // The speaker misses an answer. That of a relay takes about as long as a frame does end to end.
-  const bool is_relayed = primary.kind == PathKind::kRelayed;
-  const Duration detection_delay =
-      kPrimaryRequestInterval + (is_relayed ? 1 : 2) * primary.base_delay;
-  // One frame is not worth a group's copies, nor those for the failure of both ends of a direct
-  // path.
-  const bool tolerates_loss = needs.prefers_fan_out || !is_relayed;
-  return detection_delay + standby->base_delay >
-         needs.deadline + (tolerates_loss ? needs.frame_interval : Duration{});
+  }
+  // The speaker misses a report, which takes about one RTT of its link and so as long as a frame.
+  const Duration detection_delay = kPrimaryRequestInterval + primary.base_delay;
+  // A group's copies have an entry for each listener, and are not worth a single frame.
+  const Duration tolerance = needs.prefers_fan_out ? needs.frame_interval : Duration{};
+  return detection_delay + standby->base_delay > needs.deadline + tolerance;
 }
 
 void add_copies(const PathSelection& selection, const PathSnapshot& primary,
