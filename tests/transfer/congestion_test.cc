@@ -76,6 +76,11 @@ INSTANTIATE_TEST_SUITE_P(Cases, DelayTargetTest,
                                          Expectation{"local_link_of_1_megabit", 0.8, 50ms}),
                          testing::PrintToStringParamName());
 
+// Known issue files10-1, so tests/known_issues runs it.
+INSTANTIATE_TEST_SUITE_P(DISABLED_KnownIssue, DelayTargetTest,
+                         testing::Values(Expectation{"phone_to_phone", 0.85, 30ms}),
+                         testing::PrintToStringParamName());
+
 TEST(CompetitionTest, GetsAFifthOfALinkThatCubicHadFirst) {
   for (int seed = 101; seed <= 103; ++seed)
     EXPECT_GE(run_named_case("start_beside_cubic", seed).utilization, 0.2) << "seed " << seed;
