@@ -145,6 +145,30 @@ TEST_F(LinkEgressTest, BacklogDoesNotDelayResponses) {
   EXPECT_EQ(responses.due_count, 0);
 }
 
+TEST_F(LinkEgressTest, SilentResponsesYieldToABacklogAndToOtherResponses) {
+  egress_.set_connection_count(2000, now_);
+  build_queue();
+  add_source(Priority::kSilentResponse, 100000);
+  EXPECT_NEAR(measure_bytes_per_s(1s), 202000 / 4, 2000);
+
+  const CountingSource& responses = add_source(Priority::kResponse, 20);
+  run_for(0s);
+  EXPECT_EQ(responses.due_count, 0);
+}
+
+TEST_F(LinkEgressTest, AnswersClockSignalingBehindABacklog) {
+  build_queue();
+  add_source(Priority::kRecovery, 100000);
+  run_for(100ms);
+  add_source(Priority::kSignaling, 100000);
+  const std::size_t window_count = run_for(0s).size();
+  EXPECT_GE(window_count, 12);
+
+  for (std::size_t index = 0; index < window_count; ++index)
+    egress_.record_signaling_answer(kPayloadSize, now_);
+  EXPECT_NEAR(run_for(0s).size(), window_count, 1);
+}
+
 TEST_F(LinkEgressTest, CongestionStopsExploration) {
   build_queue();
   const CountingSource& exploration = add_source(Priority::kExploration);

@@ -20,6 +20,8 @@ constexpr Duration kMinClockSlack = 20ms;
 constexpr Duration kLateFrameSlack = 15ms;
 // After the last frame, a review starts the checks that follow a talkspurt.
 constexpr Duration kFinalReviewDelay = 65ms;
+// This many checks carry a changed call list ahead of recovery, so that one may be lost.
+constexpr std::uint8_t kSignalingCount = 2;
 
 /// Returns a value that changes with everything about the links that the plan must follow at once.
 std::uint64_t compute_signature(std::span<const call_core::LinkSnapshot> links) {
@@ -97,7 +99,10 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
 
   is_review_due_ |= !has_only_frames(*payload);
   state_.handle_state(std::move(*state), now);
-  if (payload->acknowledgement) state_.handle_acknowledgement(*payload->acknowledgement);
+  if (payload->acknowledgement) {
+    state_.handle_acknowledgement(*payload->acknowledgement);
+    if (!state_.has_unacknowledged_calls()) builder_.record_list_acknowledgement(now);
+  }
   if (payload->refuses_frame_packets) builder_.set_allows_frame_packets(false);
   const std::optional<PathId> reverse_path =
       packet.header.is_frame_packet ? std::nullopt : paths_.handle_payload(packet, *payload, now);
@@ -114,7 +119,9 @@ void Channel::Implementation::reply_to_payload(const RealtimePayload& payload,
   PathId path = reverse_path;
   if (payload.challenge) {
     path = liveness_.handle_challenge(payload, relay, reverse_path, now);
-    builder_.mark_response(payload, path, now);
+    const bool is_silent = !has_voice(now) && !has_transfers_ && !is_connecting();
+    builder_.mark_response(payload, path,
+                           is_silent ? Priority::kSilentResponse : Priority::kResponse, now);
     if (payload.responses.empty()) reply_path_ = path;
   }
   if (!payload.call_list.empty()) {
@@ -148,6 +155,7 @@ void Channel::Implementation::fill_field(DueField field, const call_core::PathSn
     }
     case DueField::kLivenessCheck:
       if (!liveness_.has_check()) return;
+      if (signaling_count_ > 0) --signaling_count_;
       attach_challenge(path.id, payload, now);
       // The peer answers a search through a relay without the candidates.
       if (liveness_.is_in_doubt() && path.kind == call_core::PathKind::kRelayed) return;
@@ -319,6 +327,17 @@ void Channel::Implementation::review_paths(TimePoint now) {
   reply_path_.reset();
 }
 
+void Channel::Implementation::prioritize_call_list() {
+  if (!state_.has_unacknowledged_calls()) signaling_count_ = 0;
+  // The lists for peers that do not answer would fill the window.
+  if (!state_.has_due_calls() || !(is_connecting() || liveness_.has_confirmed_path())) return;
+  const bool is_emergency = std::ranges::any_of(calls_.get_calls(), [](const CallState& call) {
+    return call.is_connecting() && call.entry.options.priority == CallPriority::kEmergency;
+  });
+  builder_.raise_priority(DueField::kLivenessCheck,
+                          is_emergency ? Priority::kEmergency : Priority::kSignaling);
+}
+
 bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   advance_time_ = now;
   apply_local_changes(now);
@@ -326,11 +345,13 @@ bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
   if (has_new_calls) {
     liveness_.expedite_attempt();
     is_review_due_ = true;
+    signaling_count_ = kSignalingCount;
   }
   receiver_.advance(now);
   builder_.drop_expired_packets(now);
   const bool is_reviewed = needs_review(now);
   if (is_reviewed) review_paths(now);
+  if (signaling_count_ > 0) prioritize_call_list();
   // The frames may depend on a new deadline or key. The check that carries a list from before the
   // talkspurt may still wait for the link's budget.
   must_announce_calls_ |= has_new_calls;

@@ -47,6 +47,8 @@ class Channel::Implementation final : call_core::FieldProvider, Channel::Owner {
 
   [[nodiscard]] bool needs_review(TimePoint now) const;
   [[nodiscard]] TimePoint get_review_time() const;
+  /// Raises the priority of the checks that carry a changed call list.
+  void prioritize_call_list();
   void review_paths(TimePoint now);
   void assess_delays(TimePoint now);
   void attach_challenge(PathId path, RealtimePayload& payload, TimePoint now);
@@ -82,6 +84,7 @@ class Channel::Implementation final : call_core::FieldProvider, Channel::Owner {
   std::uint32_t peer_serial_;
   bool has_transfers_ = false;
   bool is_review_due_ = true;
+  std::uint8_t signaling_count_ = 0;  ///< The further checks that rank as signaling.
   bool must_announce_calls_ = false;  ///< No frame has followed the newest call list yet.
   /// Whether the primary meets the deadline of any call, and some path that of all calls.
   bool has_timely_calls_ = false;

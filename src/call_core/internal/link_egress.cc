@@ -12,6 +12,8 @@ struct BudgetRule {
   double bytes_per_s;
   double connection_bytes_per_s;
   double burst_s;
+  // By default about 100 packets, whose answers delay a frame by a few milliseconds at most.
+  double max_burst_size = 10000;
 
   [[nodiscard]] double get_rate(std::size_t connection_count) const {
     return bytes_per_s + connection_bytes_per_s * static_cast<double>(connection_count);
@@ -22,16 +24,16 @@ struct BudgetRule {
 constexpr BudgetRule kRecoveryRule{2000, 100, 2};
 // A connection's keepalive needs about 15 bytes per second.
 constexpr BudgetRule kUpkeepRule{200, 50, 0.5};
-// About 100 packets, whose answers delay a frame by a few milliseconds at most.
-constexpr double kMaxBurstSize = 10000;
+// The burst is a window, with which a dispatcher ends thousands of calls within a second.
+constexpr BudgetRule kSignalingRule{2000, 30, 3, 24000};
 // A new connection brings the bytes of its setup, so that many at once do not wait for each other.
 constexpr double kSetupSize = 500;
 // Behind a queue every answer is late, so all devices on the link would recover at once, and keep
 // the queue full. Their requests cost once more for each this much backlog.
 constexpr Duration kBacklogPerCostFactor = 2ms;
 constexpr double kMaxCostFactor = 40;
-// Leaves room for the keepalives.
-constexpr double kMaxUpkeepCostFactor = 4;
+// Leaves room for keepalives, their responses and new calls.
+constexpr double kMaxBoundedCostFactor = 4;
 // After a move, the link is left to the calls of all devices that have moved to it.
 constexpr Duration kUpkeepPause = 2s;
 constexpr Duration kExplorationPause = 10s;
@@ -47,7 +49,7 @@ TokenBucket create_budget(const BudgetRule& rule) {
 void scale_budget(TokenBucket& budget, const BudgetRule& rule, std::size_t connection_count,
                   TimePoint now) {
   const double rate = rule.get_rate(connection_count);
-  budget.set_limits(rate, std::min(rate * rule.burst_s, kMaxBurstSize), now);
+  budget.set_limits(rate, std::min(rate * rule.burst_s, rule.max_burst_size), now);
 }
 
 }  // namespace
@@ -57,16 +59,18 @@ LinkEgress::LinkEgress(LinkId link, DatagramSink& sink, LinkMonitor& monitor)
       sink_(sink),
       monitor_(monitor),
       response_budget_(create_budget(kRecoveryRule)),
+      signaling_budget_(create_budget(kSignalingRule)),
       recovery_budget_(create_budget(kRecoveryRule)),
       upkeep_budget_(create_budget(kUpkeepRule)) {}
 
 void LinkEgress::set_connection_count(std::size_t connection_count, TimePoint now) {
   scale_budget(response_budget_, kRecoveryRule, connection_count, now);
+  scale_budget(signaling_budget_, kSignalingRule, connection_count, now);
   scale_budget(recovery_budget_, kRecoveryRule, connection_count, now);
   scale_budget(upkeep_budget_, kUpkeepRule, connection_count, now);
   const std::size_t previous_count = std::exchange(connection_count_, connection_count);
   if (connection_count <= previous_count) return;
-  for (TokenBucket* budget : {&response_budget_, &recovery_budget_})
+  for (TokenBucket* budget : {&response_budget_, &signaling_budget_, &recovery_budget_})
     budget->add_tokens(kSetupSize * static_cast<double>(connection_count - previous_count));
 }
 
@@ -90,6 +94,10 @@ TimePoint LinkEgress::get_ready_time(Priority priority, TimePoint now) const {
   switch (priority) {
     case Priority::kResponse:
       return response_budget_.get_available_time(0, now);
+    case Priority::kSilentResponse:
+      return response_budget_.get_available_time(response_budget_.get_capacity() / 2, now);
+    case Priority::kSignaling:
+      return signaling_budget_.get_available_time(0, now);
     case Priority::kRecovery:
       return recovery_budget_.get_available_time(0, now);
     case Priority::kPreparation:
@@ -112,11 +120,25 @@ double LinkEgress::get_cost_factor(TimePoint now) const {
                   kMaxCostFactor);
 }
 
+double LinkEgress::get_bounded_cost_factor(TimePoint now) const {
+  return std::min(get_cost_factor(now), kMaxBoundedCostFactor);
+}
+
+void LinkEgress::record_signaling_answer(std::size_t size, TimePoint now) {
+  signaling_budget_.add_tokens(static_cast<double>(size + kIpv4UdpHeaderSize) *
+                               get_bounded_cost_factor(now));
+  if (!queues_.at(to_underlying(Priority::kSignaling)).empty()) next_timeout_ = kDistantPast;
+}
+
 void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now) {
   const auto byte_count = static_cast<double>(size);
   switch (priority) {
     case Priority::kResponse:
       return response_budget_.consume(byte_count, now);
+    case Priority::kSilentResponse:
+      return response_budget_.consume(byte_count * get_bounded_cost_factor(now), now);
+    case Priority::kSignaling:
+      return signaling_budget_.consume(byte_count * get_bounded_cost_factor(now), now);
     case Priority::kRecovery:
     case Priority::kPreparation:
       return recovery_budget_.consume(byte_count * get_cost_factor(now), now);
@@ -128,7 +150,7 @@ void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now
       [[fallthrough]];
     case Priority::kUpkeep:
       return upkeep_budget_.consume(
-          byte_count * std::min(kMaxUpkeepCostFactor, get_cost_factor(now)), now);
+          byte_count * get_bounded_cost_factor(now), now);
     case Priority::kFile:
       return monitor_.record_file_bytes(size, now);
     default:

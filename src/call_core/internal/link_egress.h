@@ -17,7 +17,9 @@ enum class Priority : std::uint8_t {
   kEmergency,    ///< Frames of emergency calls.
   kVoice,        ///< Frames and their feedback.
   kResponse,     ///< Answers to challenges, which the peer would otherwise repeat.
-  kRecovery,     ///< Probes, call lists, checks of a talking connection.
+  kSignaling,    ///< The first transmissions of a changed call list.
+  kSilentResponse,  ///< Answers to the challenges of a silent connection.
+  kRecovery,     ///< Probes, repeated call lists, checks of a talking connection.
   kPreparation,  ///< Checks and announcements for the direct paths that a later talkspurt needs.
   kCopy,         ///< Copies of frames on a standby.
   kFile,         ///< Limited by the file allowance, at their source.
@@ -45,10 +47,10 @@ class PacketSource {
 /// The output of one link. A source marks a priority as due, and builds its packet when it is
 /// polled, so repeated triggers merge and nothing is dropped here. The work per packet is constant.
 ///
-/// Voice, copies and files are limited at their sources. Responses and recovery have a budget
-/// each, and preparation takes the top quarter of the latter. Upkeep and exploration share a
-/// smaller one, and pause after a move and while input waits for the CPU. All but that of responses
-/// shrink with the link's backlog.
+/// Voice, copies and files are limited at their sources. Responses, signaling and recovery have a
+/// budget each. Silent responses take the top half of the first, and preparation the top quarter of
+/// the last. Upkeep and exploration share a smaller one, and pause after a move and while input
+/// waits for the CPU. All but the responses of a talking connection slow down with the backlog.
 class LinkEgress {
  public:
   /// `sink` and `monitor` must outlive the egress.
@@ -61,6 +63,9 @@ class LinkEgress {
   void send_datagram(const Transmit& transmit, Priority priority, TimePoint now);
   /// Charges `size` bytes if the budget of `priority` allows a packet now.
   [[nodiscard]] bool try_consume(Priority priority, std::size_t size, TimePoint now);
+  /// Returns the cost of a signaling packet of `size` bytes to its budget, because the peer has
+  /// acknowledged it. Answers thus clock a burst of call lists at the rate of the link.
+  void record_signaling_answer(std::size_t size, TimePoint now);
   void pause_upkeep(TimePoint end_time) { pause_end_time_ = end_time; }
   /// Scales the budgets.
   void set_connection_count(std::size_t connection_count, TimePoint now);
@@ -77,6 +82,8 @@ class LinkEgress {
   [[nodiscard]] TimePoint get_ready_time(Priority priority, TimePoint now) const;
   /// Returns how many bytes of a budget one byte of a request takes.
   [[nodiscard]] double get_cost_factor(TimePoint now) const;
+  /// As `get_cost_factor`, for packets that must pass beside a queue that never ends.
+  [[nodiscard]] double get_bounded_cost_factor(TimePoint now) const;
   void charge_bytes(Priority priority, std::size_t size, TimePoint now);
   void flush_queue(Priority priority, TimePoint now);
 
@@ -86,6 +93,7 @@ class LinkEgress {
   std::array<Queue, kPriorityCount> queues_;
   absl::flat_hash_map<std::pair<PacketSource*, Priority>, Queue::iterator> entries_;
   TokenBucket response_budget_;
+  TokenBucket signaling_budget_;
   TokenBucket recovery_budget_;
   TokenBucket upkeep_budget_;
   std::size_t connection_count_ = 0;

@@ -106,8 +106,8 @@ void PacketBuilder::mark_probe(PathId path, TimePoint now, Priority priority) {
     packet->field_mask = get_bit(DueField::kChallenge);
 }
 
-void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, TimePoint now) {
-  DuePacket* packet = mark_packet(path, /*is_probe=*/false, Priority::kResponse, now);
+void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, Priority priority, TimePoint now) {
+  DuePacket* packet = mark_packet(path, /*is_probe=*/false, priority, now);
   if (packet == nullptr) return;
   if (packet->responses.size() == kMaxResponseCount)
     packet->responses.erase(packet->responses.begin());
@@ -141,8 +141,17 @@ std::optional<Transmit> PacketBuilder::poll_transmit(LinkId link, Priority prior
     const DuePacket packet = std::move(*next);
     due_packets_.erase(next);
     if (due_packets_.empty()) due_packets_.shrink_to_fit();
-    if (std::optional<Transmit> transmit = build_packet(packet, buffer, now)) return transmit;
+    const std::optional<Transmit> transmit = build_packet(packet, buffer, now);
+    if (!transmit) continue;
+    if (priority == Priority::kSignaling) signaling_packet_ = {link, transmit->datagram.size()};
+    return transmit;
   }
+}
+
+void PacketBuilder::record_list_acknowledgement(TimePoint now) {
+  const auto packet = std::exchange(signaling_packet_, std::nullopt);
+  if (packet && links_.find_link(packet->link) != nullptr)
+    links_.get_egress(packet->link).record_signaling_answer(packet->size, now);
 }
 
 std::optional<Transmit> PacketBuilder::build_packet(const DuePacket& packet, DatagramBuffer& buffer,

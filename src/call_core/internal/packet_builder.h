@@ -59,7 +59,9 @@ class PacketBuilder final : public PacketSource {
   /// Sends a flow packet without content on a relayed `path`, and a challenge on a direct one.
   void mark_probe(PathId path, TimePoint now, Priority priority = Priority::kRecovery);
   /// Responds to the challenge of `payload`, which has just arrived.
-  void mark_response(const RealtimePayload& payload, PathId path, TimePoint now);
+  void mark_response(const RealtimePayload& payload, PathId path, Priority priority, TimePoint now);
+  /// The peer has acknowledged the call list, which frees its part of the link's signaling window.
+  void record_list_acknowledgement(TimePoint now);
   /// Gives the waiting packets with `field` at least `priority`. Returns whether any waits.
   bool raise_priority(DueField field, Priority priority);
   std::optional<Transmit> poll_transmit(LinkId link, Priority priority, DatagramBuffer& buffer,
@@ -103,6 +105,11 @@ class PacketBuilder final : public PacketSource {
     bool is_addressed = false;
     std::uint8_t field_mask = 0;
     absl::InlinedVector<Response, 1> responses;
+  };
+
+  struct SignalingPacket {
+    LinkId link{};
+    std::size_t size = 0;
   };
 
   /// The frames of one packet that have not expired.
@@ -181,6 +188,7 @@ class PacketBuilder final : public PacketSource {
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
   std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
+  std::optional<SignalingPacket> signaling_packet_;  ///< The last one, until it is acknowledged.
   bool allows_frame_packets_ = false;
 };
 
