@@ -125,6 +125,15 @@ TEST_F(FanOutTest, KeyChangeDoesNotGiveEachListenerItsOwnPackets) {
   EXPECT_EQ(count_unshared_media_packets(), 0);
 }
 
+TEST_F(FanOutTest, InvitationThatNeverConnectsReplacesNoKey) {
+  ASSERT_TRUE(alice.core->add_member(call, "absent", network.now));
+  const std::vector<Bytes> first_bodies = speak(5);
+  network.run_for(15s);
+  ASSERT_THAT(alice.core->list_members(call).value(),
+              Contains(testing::Field(&MemberStatus::state, MemberState::kDisconnected)));
+  EXPECT_EQ(speak(5).back().front(), first_bodies.back().front()) << "the epochs differ";
+}
+
 TEST_F(FanOutTest, SilentMemberReplacesItsKeyWithItsNextFrame) {
   network.segments[0].delay = 40ms;
   speak(200);
