@@ -13,8 +13,10 @@ namespace {
 // The delay after each attempt. The second attempt does not wait for a response: it takes another
 // home server, after the longest loss burst.
 constexpr std::array<Duration, 7> kAttemptIntervals{42ms, 150ms, 42ms, 150ms, 250ms, 350ms, 450ms};
-// These attempts of a call try every home server of the peer.
-constexpr std::size_t kUrgentAttemptCount = 4;
+// These attempts of a call do not wait for a response.
+constexpr std::size_t kUrgentAttemptCount = 2;
+// From here on, handshakes take turns, so that newer ones do not hold back an older one.
+constexpr std::size_t kMaxRankedAttemptCount = 4;
 constexpr Duration kSearchInterval = 2s;
 // The IP bytes of the requests to two servers, which are padded to the size of their answer.
 constexpr std::size_t kCertificateRequestSize =
@@ -101,12 +103,11 @@ bool HandshakeInitiator::should_use_gateways() const {
 
 HandshakePacer::Priority HandshakeInitiator::get_priority() const {
   using enum HandshakePacer::Priority;
-  if (demand_ <= Demand::kCall) {
-    if (attempt_count_ >= kUrgentAttemptCount) return kBackground;
-    return demand_ == Demand::kEmergencyCall ? kEmergency : kCall;
-  }
+  const bool is_urgent = attempt_count_ < kUrgentAttemptCount;
+  if (demand_ == Demand::kEmergencyCall) return is_urgent ? kEmergency : kEmergencyRepeat;
+  if (demand_ == Demand::kCall) return is_urgent ? kCall : kCallRepeat;
   const bool may_be_online = demand_ == Demand::kTransfer || is_peer_present_;
-  return may_be_online && attempt_count_ < kAttemptIntervals.size() ? kBackground : kSearch;
+  return may_be_online && attempt_count_ < kAttemptIntervals.size() ? kTransfer : kSearch;
 }
 
 std::size_t HandshakeInitiator::send_initiation(TimePoint now) {
@@ -138,7 +139,7 @@ std::size_t HandshakeInitiator::send_initiation(TimePoint now) {
 
 void HandshakeInitiator::advance(Demand demand, TimePoint now) {
   if (demand < std::exchange(demand_, demand)) restart_attempts(now);
-  if (now >= attempt_time_) pacer_client_.request_attempt(get_priority(), attempt_count_);
+  if (now >= attempt_time_) pacer_client_.request_attempt(get_priority(), std::min(attempt_count_, kMaxRankedAttemptCount));
 }
 
 std::size_t HandshakeInitiator::send_attempt(TimePoint now) {

@@ -23,7 +23,7 @@ constexpr HandshakeBudget kPromptBudget{4000, 100, 32000};
 // An offline peer costs about as much as a silent call, and gets an attempt within 10 s.
 constexpr HandshakeBudget kSearchBudget{500, 50, 2000};
 // The part of its burst that must remain, by priority.
-constexpr std::array kReserveRatios{0.0, 0.125, 0.5, 0.0};
+constexpr std::array kReserveRatios{0.0, 0.125, 0.25, 0.375, 0.5, 0.0};
 // Behind a queue, bytes cost once more for each this much backlog.
 constexpr Duration kBacklogPerHandshakeCost = 10ms;
 // The queue may be that of other traffic, beside which a call must still connect.

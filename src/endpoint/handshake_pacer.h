@@ -21,7 +21,9 @@ class HandshakePacer {
   enum class Priority : std::uint8_t {
     kEmergency,   ///< The first attempts of an emergency call.
     kCall,        ///< Those of another call.
-    kBackground,  ///< The later attempts of a call, and the first ones of a transfer.
+    kEmergencyRepeat,  ///< The later attempts of an emergency call.
+    kCallRepeat,  ///< Those of another call.
+    kTransfer,  ///< The first attempts of a transfer.
     kSearch,      ///< For a peer that is probably offline. Has a budget of its own.
   };
 

@@ -91,6 +91,33 @@ TEST_F(OfflinePeerTest, NewCallDoesNotWaitForTheHandshakesOfFiles) {
   EXPECT_THAT(alice.get_events<CallConnectedEvent>(), SizeIs(1));
 }
 
+TEST_F(OfflinePeerTest, RepetitionsOfACallDoNotWaitForTheHandshakesOfFiles) {
+  const std::vector<std::string> names = add_peers(100);
+  set_peers_online(false);
+  send_files(names);
+  network.run_for(100ms);
+
+  bob.set_connectivity(false);
+  ASSERT_TRUE(alice.core->open_call("bob", {}, network.now));
+  network.run_for(1s);
+  bob.set_connectivity(true);
+  network.run_for(1s);
+  EXPECT_THAT(alice.get_events<CallConnectedEvent>(), SizeIs(1));
+}
+
+TEST_F(OfflinePeerTest, RepetitionsOfAnEmergencyCallDoNotWaitForOtherCalls) {
+  const std::vector<std::string> names = add_peers(50);
+  set_peers_online(false);
+  for (const std::string& name : names) ASSERT_TRUE(alice.core->open_call(name, {}, network.now));
+
+  bob.set_connectivity(false);
+  ASSERT_TRUE(alice.core->open_call("bob", {.priority = CallPriority::kEmergency}, network.now));
+  network.run_for(1s);
+  bob.set_connectivity(true);
+  network.run_for(2s);
+  EXPECT_THAT(alice.get_events<CallConnectedEvent>(), SizeIs(1));
+}
+
 TEST_F(OfflinePeerTest, NewCallEndsTheSearchOfAFile) {
   network.run_for(5s);
   set_online(bob, false);
