@@ -139,7 +139,8 @@ std::size_t HandshakeInitiator::send_initiation(TimePoint now) {
 
 void HandshakeInitiator::advance(Demand demand, TimePoint now) {
   if (demand < std::exchange(demand_, demand)) restart_attempts(now);
-  if (now >= attempt_time_) pacer_client_.request_attempt(get_priority(), std::min(attempt_count_, kMaxRankedAttemptCount));
+  if (now >= attempt_time_)
+    pacer_client_.request_attempt(get_priority(), std::min(attempt_count_, kMaxRankedAttemptCount));
 }
 
 std::size_t HandshakeInitiator::send_attempt(TimePoint now) {

@@ -19,12 +19,12 @@ class HandshakePacer {
  public:
   /// In descending order. Each leaves a part of the burst to those above it.
   enum class Priority : std::uint8_t {
-    kEmergency,   ///< The first attempts of an emergency call.
-    kCall,        ///< Those of another call.
+    kEmergency,        ///< The first attempts of an emergency call.
+    kCall,             ///< Those of another call.
     kEmergencyRepeat,  ///< The later attempts of an emergency call.
-    kCallRepeat,  ///< Those of another call.
-    kTransfer,  ///< The first attempts of a transfer.
-    kSearch,      ///< For a peer that is probably offline. Has a budget of its own.
+    kCallRepeat,       ///< Those of another call.
+    kTransfer,         ///< The first attempts of a transfer.
+    kSearch,           ///< For a peer that is probably offline. Has a budget of its own.
   };
 
  private:

@@ -150,7 +150,7 @@ TEST_F(LinkEgressTest, SilentResponsesYieldToABacklogAndToOtherResponses) {
   egress_.set_connection_count(2000, now_);
   build_queue();
   add_source(Priority::kSilentResponse, 100000);
-  EXPECT_NEAR(measure_bytes_per_s(1s), 202000 / 4, 2000);
+  EXPECT_NEAR(measure_bytes_per_s(1s), 202000.0 / 4, 2000);
 
   const CountingSource& responses = add_source(Priority::kResponse, 20);
   run_for(0s);

@@ -52,7 +52,8 @@ TEST(ManyPeersTest, InvitationsAndHangUpsPassBehindAQueue) {
 
   ASSERT_TRUE(owner.core->open_group_call(names, {.deadline = 500ms}, network.now));
   network.run_for(2s);
-  for (const Phone* member : members) ASSERT_THAT(member->get_events<IncomingCallEvent>(), SizeIs(1));
+  for (const Phone* member : members)
+    ASSERT_THAT(member->get_events<IncomingCallEvent>(), SizeIs(1));
   network.run_for(2s);
   owner.core->close_calls(network.now);
   network.run_for(1s);

@@ -149,8 +149,7 @@ void LinkEgress::charge_bytes(Priority priority, std::size_t size, TimePoint now
       }
       [[fallthrough]];
     case Priority::kUpkeep:
-      return upkeep_budget_.consume(
-          byte_count * get_bounded_cost_factor(now), now);
+      return upkeep_budget_.consume(byte_count * get_bounded_cost_factor(now), now);
     case Priority::kFile:
       return monitor_.record_file_bytes(size, now);
     default:

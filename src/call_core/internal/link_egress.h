@@ -13,18 +13,18 @@ namespace roamlink::call_core {
 
 /// In descending order.
 enum class Priority : std::uint8_t {
-  kProof,        ///< Proofs and link reports.
-  kEmergency,    ///< Frames of emergency calls.
-  kVoice,        ///< Frames and their feedback.
-  kResponse,     ///< Answers to challenges, which the peer would otherwise repeat.
-  kSignaling,    ///< The first transmissions of a changed call list.
+  kProof,           ///< Proofs and link reports.
+  kEmergency,       ///< Frames of emergency calls.
+  kVoice,           ///< Frames and their feedback.
+  kResponse,        ///< Answers to challenges, which the peer would otherwise repeat.
+  kSignaling,       ///< The first transmissions of a changed call list.
   kSilentResponse,  ///< Answers to the challenges of a silent connection.
-  kRecovery,     ///< Probes, repeated call lists, checks of a talking connection.
-  kPreparation,  ///< Checks and announcements for the direct paths that a later talkspurt needs.
-  kCopy,         ///< Copies of frames on a standby.
-  kFile,         ///< Limited by the file allowance, at their source.
-  kUpkeep,       ///< Keepalives, announcements to silent peers, the search in a hold.
-  kExploration,  ///< Other checks, and lookups of held peers.
+  kRecovery,        ///< Probes, repeated call lists, checks of a talking connection.
+  kPreparation,     ///< Checks and announcements for the direct paths that a later talkspurt needs.
+  kCopy,            ///< Copies of frames on a standby.
+  kFile,            ///< Limited by the file allowance, at their source.
+  kUpkeep,          ///< Keepalives, announcements to silent peers, the search in a hold.
+  kExploration,     ///< Other checks, and lookups of held peers.
 };
 
 struct Transmit {

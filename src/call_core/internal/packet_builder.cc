@@ -106,7 +106,8 @@ void PacketBuilder::mark_probe(PathId path, TimePoint now, Priority priority) {
     packet->field_mask = get_bit(DueField::kChallenge);
 }
 
-void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, Priority priority, TimePoint now) {
+void PacketBuilder::mark_response(const RealtimePayload& payload, PathId path, Priority priority,
+                                  TimePoint now) {
   DuePacket* packet = mark_packet(path, /*is_probe=*/false, priority, now);
   if (packet == nullptr) return;
   if (packet->responses.size() == kMaxResponseCount)

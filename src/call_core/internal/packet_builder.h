@@ -187,7 +187,7 @@ class PacketBuilder final : public PacketSource {
   FieldProvider& provider_;
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
-  std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
+  std::vector<VoicePacket> voice_packets_;           ///< Oldest first.
   std::optional<SignalingPacket> signaling_packet_;  ///< The last one, until it is acknowledged.
   bool allows_frame_packets_ = false;
 };
