@@ -11,10 +11,31 @@ enum class LeaseMessageType : std::uint8_t { kChallenge = 1, kResponse = 2 };
 
 }  // namespace
 
-RelayLease* RelayServer::open_lease(ServerId server, const Input& input) {
+void RelayServer::lease_all_relays(const SocketAddress& local_address, std::uint8_t shard_byte) {
+  lease_sources_.emplace_back(local_address, shard_byte);
+  update_leases();
+}
+
+void RelayServer::update_leases() {
+  std::erase_if(leases_, [this](const auto& entry) {
+    const auto& [server, family] = entry.first;
+    const ServerInfo* info = pool_map_->find_server(server);
+    return info == nullptr ||
+           info->find_address(family, ServerPort::kRelay) != entry.second.get_flow().remote;
+  });
+  for (const auto& [local_address, shard_byte] : lease_sources_) {
+    for (const ServerInfo& info : pool_map_->get_servers()) {
+      if (info.id != server_id_) open_lease(info.id, local_address, shard_byte);
+    }
+  }
+  if (!leases_.empty()) lease_time_ = kDistantPast;
+}
+
+RelayLease* RelayServer::open_lease(ServerId server, const SocketAddress& local_address,
+                                    std::uint8_t shard_byte) {
   const ServerInfo* info = pool_map_->find_server(server);
   if (info == nullptr) return nullptr;
-  AddressFamily family = input.flow.local.get_family();
+  AddressFamily family = local_address.get_family();
   if (!info->find_address(family, ServerPort::kRelay)) family = get_other_family(family);
   if (const auto entry = leases_.find({server, family}); entry != leases_.end())
     return &entry->second;
@@ -23,17 +44,15 @@ RelayLease* RelayServer::open_lease(ServerId server, const Input& input) {
   // The request may have come over loopback, from a TCP tunnel, so the system selects the source.
   const std::array<std::uint8_t, 16> zeros{};
   const SocketAddress source(ByteView(zeros).first(address->get_ip().size()),
-                             input.flow.local.get_port());
-  return &leases_
-              .try_emplace({server, family}, UdpFlow{*address, source},
-                           get_shard_byte(input.datagram))
+                             local_address.get_port());
+  return &leases_.try_emplace({server, family}, UdpFlow{*address, source}, shard_byte)
               .first->second;
 }
 
 void RelayServer::send_to_relay(ServerId server, std::uint32_t sender_serial,
                                 TrafficClass traffic_class, ByteView datagram,
                                 LimitExtension extension, const Input& input) {
-  RelayLease* lease = open_lease(server, input);
+  RelayLease* lease = open_lease(server, input.flow.local, get_shard_byte(input.datagram));
   if (lease == nullptr) {
     ++stats_.undeliverable_count;
     return;

@@ -52,7 +52,7 @@ void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoin
   bindings_.remove_revoked(*pool_map_);
   flows_.remove_revoked(*pool_map_);
   if (has_same_servers) return;
-  leases_.clear();
+  update_leases();
   request_proofs(bindings_.list_addresses(), now);
 }
 

@@ -57,6 +57,10 @@ class RelayServer final : private Downlink::Output {
   /// Asks the devices at `addresses`, which were bound before a restart, to bind again.
   void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
+  /// Keeps a lease for every other relay, from the socket of `local_address`, so that no copy waits
+  /// for one. Datagrams with `shard_byte` must reach this instance.
+  void lease_all_relays(const SocketAddress& local_address, std::uint8_t shard_byte);
+
   /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. The age of
   /// a proof, of media and of an answer counts from then, since the relay may have been paused.
   /// `receive_time` is the earliest time at which `datagram` is known to have been here, such as
@@ -114,9 +118,11 @@ class RelayServer final : private Downlink::Output {
   void copy_to_flows(const FanOutRequest& request, const SymmetricKey& key, const Input& input);
   /// Returns whether `request` is for this relay and is no replay, and counts it otherwise.
   bool accept_fan_out(const FanOutRequest& request);
-  /// Prefers the address family of the fan-out request `input`. Returns null for an unknown
-  /// `server`.
-  RelayLease* open_lease(ServerId server, const Input& input);
+  /// Prefers the family of `local_address`. Returns null if `server` has no address.
+  RelayLease* open_lease(ServerId server, const SocketAddress& local_address,
+                         std::uint8_t shard_byte);
+  /// Makes `leases_` follow the pool map.
+  void update_leases();
   /// Any `traffic_class` but `kCheck` is media, which waits for a lease.
   void send_to_relay(ServerId server, std::uint32_t sender_serial, TrafficClass traffic_class,
                      ByteView datagram, LimitExtension extension, const Input& input);
@@ -168,6 +174,8 @@ class RelayServer final : private Downlink::Output {
   absl::flat_hash_map<DeviceId, Downlink> downlinks_;
   Downlink unbound_downlink_;  ///< Stands in for every listener without a binding.
   std::map<std::pair<ServerId, AddressFamily>, RelayLease> leases_;
+  /// The arguments of `lease_all_relays`.
+  std::vector<std::pair<SocketAddress, std::uint8_t>> lease_sources_;
   TimePoint lease_time_ = kNever;  ///< No challenge of `leases_` is due before.
   HoldQueue hold_queue_;
   SendQueue send_queue_;

@@ -64,6 +64,12 @@ TEST_F(RelayLeaseTest, RequestOverIpv6ReachesARelayWithOnlyIpv4) {
   EXPECT_TRUE(is_media_packet(decode_as<ForwardRequest>(sent.front()).packet));
 }
 
+TEST_F(RelayLeaseTest, FirstCopyWaitsForNoLease) {
+  relay_.lease_all_relays(local_address_, /*shard_byte=*/0);
+  run_silence(100ms, /*is_answering=*/true);
+  EXPECT_EQ(count_passed_copies(20ms, /*is_answering=*/false), 1);
+}
+
 TEST_F(RelayLeaseTest, ReflectedChallengeIsNoAnswer) {
   const SentDatagram challenge = fan_out({BindingId{1}}, {}, ServerId{1}).at(0);
   EXPECT_THAT(exchange_datagram(challenge.flow.remote, challenge.payload), testing::IsEmpty());

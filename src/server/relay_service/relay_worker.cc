@@ -73,6 +73,8 @@ RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> 
       timer_(loop_, [this] { process_datagrams(); }) {
   for (UdpSocket& socket : sockets) {
     socket.enable_arrival_times();
+    // This worker is the next in `workers`.
+    server_.lease_all_relays(socket.get_local_address(), static_cast<std::uint8_t>(workers.size()));
     auto watcher = std::make_unique<DescriptorWatcher>(loop_, socket.get_descriptor(),
                                                        [this] { process_datagrams(); });
     ports_.push_back({std::move(socket), {}, std::move(watcher)});
