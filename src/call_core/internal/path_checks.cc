@@ -53,8 +53,7 @@ void PathChecks::plan_checks(TimePoint now) {
       if (await_time(get_challenge_time(path, situation), now))
         add_challenge(path, select_challenge_priority(path, situation), now);
     } else if (await_time(get_probe_time(path, situation), now)) {
-      const bool can_wait = path.state == PathState::kFailed && situation.has_usable_path;
-      due_checks_.push_back({path.id, can_wait ? Priority::kUpkeep : Priority::kRecovery, true});
+      due_checks_.push_back({path.id, select_probe_priority(path, situation), true});
     }
   }
   await_time(situation.search_time, now);

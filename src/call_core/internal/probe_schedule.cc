@@ -91,4 +91,13 @@ TimePoint get_probe_time(const Path& path, const CheckSituation& situation) {
              : kNever;
 }
 
+Priority select_probe_priority(const Path& path, const CheckSituation& situation) {
+  if (path.state == PathState::kFailed && situation.has_usable_path) return Priority::kUpkeep;
+  // These stand in for the reports of relayed voice. A queue must not ration what measures its end.
+  const bool measures_voice = !path.is_in_doubt() && situation.doubt_time == kNever &&
+                              situation.demand.activity == Activity::kTalking &&
+                              has_unmeasured_media(path.link, situation.now, situation);
+  return measures_voice ? Priority::kVoice : Priority::kRecovery;
+}
+
 }  // namespace roamlink::call_core
