@@ -193,6 +193,10 @@ Priority select_challenge_priority(const Path& path, const CheckSituation& situa
   // Opening two NATs takes several round trips, so it cannot wait for a talkspurt.
   if (path.challenge_count < kMaxUnansweredCount && lacks_timely_relay(path, situation))
     return situation.had_media || path.is_triggered ? Priority::kRecovery : Priority::kPreparation;
+  // The backlog that rations recovery is on the way to the pool, which a LAN or mesh does not take.
+  if (path.kind == PathKind::kLocal && path.answer_time != kDistantPast &&
+      path.challenge_count < kMaxUnansweredCount && (situation.had_media || path.has_lease(now)))
+    return Priority::kResponse;
   if (path.kind != PathKind::kLocal) {
     // Many devices that search at once fill a crowded link, and make its relays look dead.
     if (situation.is_crowded && now < situation.search_time && !may_be_open(path, now) &&
