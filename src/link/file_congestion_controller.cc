@@ -142,7 +142,7 @@ constexpr double kStartupOvershoot = 1.5;
 /// The part of the rate that a sender gives up, and the most.
 constexpr double kHeadroomRatio = 0.6;
 constexpr double kMaxHeadroom = 175'000;
-/// Outside a crew, a slower sender would starve for the gain of a few calls.
+/// A slower sender would starve for the gain of a few calls.
 constexpr double kMinHeadroomRate = 60'000;
 /// Voice needs this long to return to its full bitrate and its copies after a queue.
 constexpr double kHeadroomDuration = 20;
@@ -520,6 +520,11 @@ double FileCongestionController::get_stall_count() const {
 }
 
 bool FileCongestionController::needs_headroom(TimePoint now) const {
+  // Without an allowance, the queues are beyond the device's own link. A sender that leaves no
+  // headroom there would take all that this one gives up.
+  if (conditions_.is_link_shared && !conditions_.allowance && !setting_.is_starting &&
+      setting_.rate < kMinHeadroomRate)
+    return false;
   // A full link is noisy too, and a fast sender may be what fills it.
   const bool is_noisy =
       setting_.rate < kMaxTolerantRate && meter_.get_noise_delay() > meter_.get_threshold() / 2;

@@ -69,6 +69,15 @@ TEST(LinkRestrictionTest, NoFrameIsDroppedForADelaySpikeThatHasEnded) {
   EXPECT_GE(TestRun(overrides).summary.find_ratio("on_time_ratio_steady").value_or(0), 0.99);
 }
 
+TEST(LinkRestrictionTest, CrewMembersFileProgressesBesideAnotherPhonesFileToItsReceiver) {
+  const TestRun run(add_dispatcher(
+      {"duration_s=40", "populations.phone.links=['lte']", "populations.dispatcher.links=['lte']",
+       "populations.other={count=1, links=['lte']}",
+       "transfers.a={from='dispatcher', to='phone', pairing='in_order', size_mb=0.5, start_s=10}",
+       "transfers.b={from='other', to='phone', pairing='in_order', size_mb=200, start_s=10}"}));
+  EXPECT_EQ(run.summary.counts.at("transfers_completed"), 1);
+}
+
 // A busy machine delays packets like this.
 TEST(LinkRestrictionTest, FrequentBriefStallsLeaveACallDirectAndAtItsBitrate) {
   const TestRun run({"populations.phone.links=['lte']", "voice.min_frame_size=20",
