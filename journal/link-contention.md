@@ -42,6 +42,9 @@ Two phones on LTE with the heavy-tailed jitter of a busy machine (`tail_jitter_m
 
 ## Open
 
-- `peak_half_capacity` had 0.942 on time, against 0.948 and 0.949 before, which is within its noise but not shown to be noise.
+- **`peak_half_capacity` is worse.** On seeds 11 to 14 and 31 to 34, it has 0.939 and 0.944 on time, against 0.951 and 0.946 just before these changes, and 0.948 and 0.956 in an earlier build.
+  No single rule explains it. With the former rules for files it has 0.944 and 0.949; with those for steps and shortages 0.941 and 0.950; with the former selection 0.942 and 0.943.
+- On seeds 31 to 34, the reference has a gap p99 of 80 ms before and after, a mean of 17.9 against 17.1, and 12 violations of P2 against 6.
+  On seeds 11 to 14, builds with these rules had 13 to 25 violations, against 4 and 9.
 - A crew's link stays contended for as long as packets are delayed in pairs, so its calls stay relayed on a busy machine.
 - Delay that a relay adds after it has stamped a packet still counts as the listener's queue.

@@ -166,5 +166,21 @@ TEST(PathSetTest, DelayedChallengeOfThePeerTriggersOneInSpiteOfTheBackoff) {
   EXPECT_TRUE(device.paths->may_send_media(due[0], device.now));
 }
 
+TEST(PathSetTest, RenewalOfALanLeaseIsNotRationedByTheBacklogToThePool) {
+  PathSetDevice device("10.0.0.1:1");
+  device.paths->set_activity(Activity::kTalking, kDefaultFrameDeadline, device.now);
+  device.paths->set_peer_candidates(
+      {1, {{.kind = LinkKind::kWifi, .host_addresses = {parse_address("10.0.0.2:1")}}}},
+      device.now);
+  const PathId path = device.list_due_challenges().at(0);
+  const ChallengeToken token = device.paths->create_challenge(path, device.now);
+  device.now += 10ms;
+  device.receive_payload(parse_address("10.0.0.2:1"), {.responses = {{token}}});
+  device.now += 4500ms;
+  ASSERT_EQ(device.list_due_challenges(), std::vector{path});
+  const std::span<const DueCheck> checks = device.paths->get_due_checks();
+  EXPECT_EQ(std::ranges::find(checks, path, &DueCheck::path)->priority, Priority::kResponse);
+}
+
 }  // namespace
 }  // namespace roamlink::call_core

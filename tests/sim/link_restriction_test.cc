@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
 
 // A delay restricts a call or a file only while it is evidence of a lack of capacity.
@@ -67,6 +68,19 @@ TEST(LinkRestrictionTest, NoFrameIsDroppedForADelaySpikeThatHasEnded) {
   overrides.insert(overrides.end(),
                    {"populations.phone.links=['wifi']", "measurement.steady_start_s=5.7"});
   EXPECT_GE(TestRun(overrides).summary.find_ratio("on_time_ratio_steady").value_or(0), 0.99);
+}
+
+TEST(LinkRestrictionTest, DirectCallWithOneSpeakerNoticesTheEndOfAnUplinkSpike) {
+  Overrides overrides = change_wifi("slow", "phone", "uplink_extra_delay_ms=200",
+                                    "indexes=[0], start_s=9, duration_s=1");
+  overrides.insert(overrides.end(),
+                   {"populations.phone.links=['wifi']", "calls.pair.is_new_call=true",
+                    "voice={talk_share=0, talkspurt_median_s=30, talkspurt_sigma=0}"});
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const TestRun run(overrides, seed);
+    for (const Gap& gap : StreamHistory(run.world, run.record, 0).list_gaps({10s}))
+      EXPECT_LE(gap.get_length(), 400ms) << "seed " << seed;
+  }
 }
 
 TEST(LinkRestrictionTest, CrewMembersFileProgressesBesideAnotherPhonesFileToItsReceiver) {
