@@ -27,14 +27,15 @@ constexpr float kMaxQuietLevel = 0.02F;
 
 }  // namespace
 
+bool is_sequence_jump(std::int64_t step) { return step < -kMaxRtpMisorder || step > kMaxDropout; }
+
 std::int64_t RtpJitterBuffer::get_step(std::uint16_t sequence) const {
   const std::int64_t newest = newest_sequence_.value_or(sequence);
   return expand_truncated(sequence, 16, newest) - newest;
 }
 
 bool RtpJitterBuffer::is_in_sequence(std::uint16_t sequence) const {
-  const std::int64_t step = get_step(sequence);
-  return step >= -kMaxRtpMisorder && step <= kMaxDropout;
+  return !is_sequence_jump(get_step(sequence));
 }
 
 bool RtpJitterBuffer::is_exhausted(TimePoint now) const {

@@ -12,6 +12,9 @@
 
 namespace roamlink {
 
+/// Returns whether `step` between two sequence numbers is too large for reordering or loss.
+[[nodiscard]] bool is_sequence_jump(std::int64_t step);
+
 /// A valid Opus packet of an RTP stream.
 struct OpusRtpPacket {
   std::uint16_t sequence = 0;

@@ -1,7 +1,9 @@
 #include "rtp/rtp_packet_history.h"
 
+#include <algorithm>
 #include <string_view>
 
+#include "rtp/rtp_jitter_buffer.h"
 #include "wire/byte_io.h"
 
 namespace roamlink {
@@ -13,21 +15,30 @@ constexpr std::size_t kMaxRecordCount = 4000;
 
 }  // namespace
 
+bool RtpPacketHistory::starts_stream(const Key& key, TimePoint now) const {
+  const auto previous = std::ranges::find(keys_.rbegin(), keys_.rend(), key.first, &Key::first);
+  if (previous == keys_.rend()) {
+    return true;
+  }
+  const auto step = static_cast<std::int16_t>(key.second - previous->second);
+  return is_sequence_jump(step) ||
+         (step <= 0 && now - records_.at(*previous).arrival_time >= kMinRestartInterval);
+}
+
 RtpPacketHistory::Match RtpPacketHistory::add_packet(const RtpPacket& packet, TimePoint now) {
   const std::pair source(packet.header.ssrc, packet.header.payload_type);
   const auto has_source = [source](const Key& key) { return key.first == source; };
-  // A packet that follows an expired record of its source is not the first one either.
-  const auto same_source = records_.lower_bound({source, 0});
+  const Key key(source, packet.header.sequence);
+  // An expired record still shows that `packet` continues its stream.
   Record added{.timestamp = packet.header.timestamp,
                .payload_hash = std::hash<std::string_view>()(as_string_view(packet.payload)),
                .arrival_time = now,
-               .is_first = same_source == records_.end() || !has_source(same_source->first)};
+               .is_first = starts_stream(key, now)};
   while (!keys_.empty() && (keys_.size() >= kMaxRecordCount ||
                             now - records_.at(keys_.front()).arrival_time > kMaxRecordAge)) {
     records_.erase(keys_.front());
     keys_.pop_front();
   }
-  const Key key(source, packet.header.sequence);
   Match match = Match::kNone;
   if (const auto entry = records_.find(key); entry != records_.end()) {
     const Record& record = entry->second;

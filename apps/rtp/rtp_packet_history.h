@@ -33,8 +33,11 @@ class RtpPacketHistory {
     std::uint32_t timestamp = 0;
     std::size_t payload_hash = 0;
     TimePoint arrival_time;
-    bool is_first = false;  ///< Of its source.
+    bool is_first = false;  ///< Of a stream of its source.
   };
+
+  /// Returns whether `key` does not continue the sequence of its source's latest record.
+  [[nodiscard]] bool starts_stream(const Key& key, TimePoint now) const;
 
   std::map<Key, Record> records_;
   std::deque<Key> keys_;  ///< Of `records_`, oldest first.

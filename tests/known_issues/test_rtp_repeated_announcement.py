@@ -28,10 +28,7 @@ def encode_announcement(tmp_path):
         ]
 
 
-@pytest.mark.parametrize(
-    "first_interval_s",
-    [pytest.param(11, marks=pytest.mark.xfail(reason="fix31-1", raises=AssertionError)), 3],
-)
+@pytest.mark.parametrize("first_interval_s", [11, 3])
 def test_each_repetition_is_played(alice, bob, loopback_pool, tmp_path, first_interval_s):
     packets = encode_announcement(tmp_path)
     console = loopback_pool.create_bridge()

@@ -224,6 +224,34 @@ TEST(RtpReceiverTest, PlaysASenderThatRestartsWithTheSameNumbers) {
   EXPECT_EQ(playback.count_frames(), 120);
 }
 
+TEST(RtpReceiverTest, PlaysEachRepetitionAfterTheRecordsOfTheFirstHaveExpired) {
+  for (const auto& [duration, first_interval, interval] :
+       {std::tuple(600ms, 11'000ms, 3000ms), std::tuple(600ms, 60'000ms, 3000ms),
+        std::tuple(9000ms, 10'500ms, 9500ms)}) {
+    const Arrivals clip = send_tone({.duration = duration});
+    Arrivals arrivals = clip;
+    for (int index = 0; index < 3; ++index) {
+      arrivals = join_arrivals(arrivals, delay_arrivals(clip, first_interval + index * interval));
+    }
+    EXPECT_EQ(play_datagrams(arrivals).count_frames(), 4 * duration / kFrameDuration)
+        << first_interval.count();
+  }
+}
+
+TEST(RtpReceiverTest, PlaysTheRepetitionOfAStreamThatBeganWithAJumpOfTheSequence) {
+  for (const std::uint16_t sequence : {5000, 60'000}) {
+    const Arrivals clip = send_tone({.header = {false, kPayloadType, sequence}, .start = 2s});
+    const Arrivals repeated = join_arrivals(clip, delay_arrivals(clip, 3s));
+    EXPECT_EQ(play_datagrams(join_arrivals(send_tone(), repeated)).count_frames(), 180) << sequence;
+  }
+}
+
+TEST(RtpReceiverTest, IgnoresTheCopyOfATalkspurtThatContinuesAStreamAfterALongPause) {
+  const Arrivals talkspurt = send_tone({.header = {true, kPayloadType, 54, 720'000}, .start = 15s});
+  const Arrivals copied = join_arrivals(talkspurt, delay_arrivals(talkspurt, 3s));
+  EXPECT_EQ(play_datagrams(join_arrivals(send_tone(), copied)).count_frames(), 120);
+}
+
 TEST(RtpReceiverTest, KeepsTheFirstOfTwoSimultaneousSources) {
   const Playback playback = play_datagrams(join_arrivals(
       send_tone(),
