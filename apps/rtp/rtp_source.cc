@@ -28,6 +28,16 @@ constexpr unsigned kFrameCountBitCount = 2;
 constexpr Duration kMaxHandoverOverlap = milliseconds(100);
 /// After a longer pause, a source that is no successor starts anew.
 constexpr Duration kMaxPause = std::chrono::seconds(1);
+/// RFC 4733, section 2.3.
+constexpr std::size_t kTelephoneEventSize = 4;
+/// The code of a digit parses as Opus of at least this duration. `kTelephoneEventSize` is then too
+/// small for audio, whose bitrate begins at 6 kbit/s.
+constexpr Duration kMinTelephoneEventDuration = milliseconds(10);
+
+bool is_telephone_event(const OpusRtpPacket& packet) {
+  return packet.payload.size() == kTelephoneEventSize &&
+         SampleCount(packet.sample_count) >= kMinTelephoneEventDuration;
+}
 
 }  // namespace
 
@@ -63,7 +73,7 @@ bool RtpSource::ends_with_opus_run() const {
   std::int64_t sample_count = 0;
   auto sequence = last.sequence;
   for (auto first = std::next(packets_.rbegin()); first != packets_.rend(); ++first) {
-    if (first->sequence != --sequence ||
+    if (first->sequence != --sequence || is_telephone_event(*first) ||
         (first->payload.front() ^ last.payload.front()) >> kFrameCountBitCount != 0 ||
         8 * first->payload.size() > kMaxBitsPerSample * first->sample_count) {
       return false;

@@ -13,7 +13,7 @@ namespace roamlink {
 ///
 /// No session description tells the payload type, and most bytes decode as Opus. The proof is a run
 /// of consecutive packets with one Opus configuration, whose timestamps and arrival fit their
-/// duration, while no recent packet was malformed.
+/// duration, while no recent packet was malformed. A telephone event (RFC 4733) ends a run.
 class RtpSource {
  public:
   /// Records whether a packet is valid Opus. Returns false if it must not be played.

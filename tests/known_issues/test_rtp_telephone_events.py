@@ -33,13 +33,7 @@ def send_digits(console, digits):
             sequence += 1
 
 
-@pytest.mark.parametrize(
-    "digits",
-    [
-        pytest.param("8888", marks=pytest.mark.xfail(reason="fix31-5", raises=AssertionError)),
-        "1235",
-    ],
-)
+@pytest.mark.parametrize("digits", ["8888", "1235"])
 def test_digits_are_silent(alice, bob, loopback_pool, tmp_path, digits):
     console = loopback_pool.create_bridge()
     option = console.option.replace("--udp-bridge", "--rtp-bridge")

@@ -276,6 +276,39 @@ TEST(RtpReceiverTest, IgnoresWhatAccompaniesAStream) {
   EXPECT_EQ(playback.warning, "");
 }
 
+/// Returns four equal telephone events (RFC 4733) that fill their `interval` with packets.
+Arrivals send_telephone_events(std::uint8_t event, Duration interval, int clock_rate) {
+  Arrivals arrivals;
+  RtpHeader header{.payload_type = 101};
+  for (Duration time{}; time < 4 * interval; time += kFrameDuration, ++header.sequence) {
+    header.timestamp = static_cast<std::uint32_t>(time / interval * interval * clock_rate / 1s);
+    arrivals.emplace_back(time, encode_rtp_packet({header, Bytes{event, 10, 3, 0xc0}}));
+  }
+  return arrivals;
+}
+
+TEST(RtpReceiverTest, IgnoresRepeatedTelephoneEventsWithoutAudioBetweenThem) {
+  for (std::uint8_t event = 0; event <= 16; ++event) {
+    for (const int clock_rate : {8000, 48'000}) {
+      for (auto interval = 20ms; interval <= 300ms; interval += 20ms) {
+        const Playback playback =
+            play_datagrams(send_telephone_events(event, interval, clock_rate));
+        ASSERT_TRUE(playback.samples.empty() && playback.warning.empty())
+            << "event " << int{event} << ", " << clock_rate << " Hz, " << interval.count() << " ms";
+      }
+    }
+  }
+}
+
+TEST(RtpReceiverTest, AcceptsAnotherPayloadTypeWithShortPacketsOfTheSizeOfAnEvent) {
+  Arrivals arrivals;
+  for (std::uint16_t index = 0; index < 80; ++index) {
+    arrivals.emplace_back(index * 2500us, encode_rtp_packet({{false, 97, index, index * 120U},
+                                                             Bytes{0x80, 1, 2, 3}}));
+  }
+  EXPECT_EQ(play_datagrams(arrivals).count_frames(), 10);
+}
+
 TEST(RtpReceiverTest, NamesWhatItCannotPlay) {
   const auto send_other_codec = [](std::uint8_t payload_type) {
     std::mt19937 random(payload_type);
