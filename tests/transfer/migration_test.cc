@@ -108,7 +108,8 @@ TEST(MigrationTest, UnreadableOrUndeletableFileDelaysOnlyItsOwnRecords) {
       TransferStore store(kRecordDirectory);
       std::vector<TransferRecord> records = load_records(disk, store);
       if (path.ends_with(".transfer")) {
-        EXPECT_TRUE(store.get_migration_error());
+        const std::optional<Error> error = store.get_migration_error();
+        EXPECT_THAT(error ? tl::unexpected(*error) : Result<void>(), IsError(ErrorCode::kIo, path));
         EXPECT_GE(records.size(), expected.size() - 1);
       }
       // No file that remains brings back a record that was returned.

@@ -117,6 +117,10 @@ TEST(TransferStoreTest, CrashAtAnyOperationLeavesAllOfAChangeOrNothing) {
       const bool is_removed = store.commit_change(disk, removal).has_value();
       is_halted = disk.is_halted();
       EXPECT_TRUE(is_removed || is_halted);
+      // Only the operations on the copy follow the primary's sync, and a commit may omit them.
+      VirtualFileSystem synced_disk;
+      synced_disk.restore_snapshot(disk.take_snapshot());
+      EXPECT_EQ(is_removed, read_stored_rows(synced_disk).failures.size() == 1);
       disk.set_operation_limit(std::nullopt);
       if (seed % 4 != 1) disk.lose_power(seed);
 
