@@ -112,7 +112,9 @@ std::vector<CommitResult> TransferStore::commit_changes(FileSystem& file_system,
 
 Result<void> TransferStore::prepare_commit(FileSystem& file_system) {
   return load_result_.and_then([&] { return database_.check_files(file_system); }).and_then([&] {
-    return database_.is_open() ? Result<void>() : prepare_directory(file_system, record_directory_);
+    if (database_.is_open()) return Result<void>();
+    const std::scoped_lock lock(directory_mutex_);
+    return create_directories(file_system, record_directory_);
   });
 }
 
@@ -195,6 +197,11 @@ Result<void> TransferStore::save_directory_identity(FileSystem& file_system,
 }
 
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {
+  // Spools belong beside the database, so this fails while the path leads to another directory.
+  if (path == record_directory_) {
+    const std::scoped_lock lock(database_mutex_);
+    return prepare_commit(file_system);
+  }
   const std::scoped_lock lock(directory_mutex_);
   return create_directories(file_system, path);
 }

@@ -49,7 +49,7 @@ class TransferStore {
   void keep_space_reserve(FileSystem& file_system);
   Result<void> save_directory_identity(FileSystem& file_system, const DirectoryIdentity& identity);
 
-  /// Creates `path` and its missing parents, and makes all of them durable.
+  /// Durably creates `path` and its parents. Fails for a record directory that has been detached.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
   /// Replaces the reservation of `transfer` with `size` bytes in `directory`. Fails with

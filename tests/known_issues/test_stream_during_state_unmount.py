@@ -32,10 +32,7 @@ def call_method(application, method, *arguments, transfer=None):
     return replies[0].get("value")
 
 
-@pytest.mark.parametrize(
-    "has_hidden_directory",
-    [pytest.param(True, marks=pytest.mark.xfail(reason="fix31-2", raises=AssertionError)), False],
-)
+@pytest.mark.parametrize("has_hidden_directory", [True, False])
 def test_durable_bytes_are_delivered(alice, bob, tmp_path, has_hidden_directory):
     """`transfers` stays below the mount point if the state directory was copied to its disk."""
     bob.start_up().terminate()
