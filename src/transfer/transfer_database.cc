@@ -22,6 +22,31 @@ std::uint64_t get_commit_number(const LoadResult& file) {
   return !file || file->rows.commits.empty() ? 0 : file->rows.commits.front().number;
 }
 
+Duration find_latest_uptime(const StoreRows& rows) {
+  Duration latest = rows.uptimes.empty() ? Duration() : rows.uptimes.front().uptime;
+  for (const auto& stored : rows.records) latest = std::max(latest, stored.save_uptime);
+  return latest;
+}
+
+/// Marks the copy as damaged if a damaged primary has later changes by release 0.4.0, which
+/// updates neither the copy nor the commit number.
+void invalidate_outdated_copy(const LoadResult& primary, LoadResult& copy) {
+  if (!primary || !primary->damage || !copy ||
+      find_latest_uptime(primary->rows) <= find_latest_uptime(copy->rows)) {
+    return;
+  }
+  if (primary->rows.commits.empty()) {
+    // The primary may instead be ahead by one unconfirmed commit, so the rows of both count.
+    copy->rows.commits.clear();
+  } else if (get_commit_number(primary) == get_commit_number(copy)) {
+    // Its rows would revive the transfers that have ended since.
+    copy->rows = {};
+  } else {
+    return;
+  }
+  copy->damage = Error{ErrorCode::kCorruptData, "it is outdated"};
+}
+
 /// Returns the intact file that has every confirmed commit, or null.
 LoadResult* select_source(LoadResult& primary, LoadResult& copy) {
   // Release 0.4.0 ignores the copy and the commit number, so the primary wins without a number.
@@ -77,6 +102,7 @@ Result<void> TransferDatabase::make_durable(FileSystem& file_system) {
 Result<void> TransferDatabase::read_files(FileSystem& file_system) {
   LoadResult primary = primary_.load_content(file_system);
   LoadResult copy = copy_.load_content(file_system);
+  invalidate_outdated_copy(primary, copy);
   LoadResult* const source = select_source(primary, copy);
   for (const LoadResult* file : {&primary, &copy}) {
     if (*file || has_error(*file, ErrorCode::kNotFound)) continue;

@@ -18,10 +18,7 @@ def restore_copy(directory, backup):
         primary.execute("REPLACE INTO main.latest_commit SELECT * FROM backup.latest_commit")
 
 
-@pytest.mark.parametrize(
-    "is_damaged",
-    [pytest.param(True, marks=pytest.mark.xfail(reason="fix31-4", raises=AssertionError)), False],
-)
+@pytest.mark.parametrize("is_damaged", [True, False])
 def test_intact_rows_stay_queued(alice, bob, tmp_path, is_damaged):
     bob.start_up().terminate()
     alice.start_up().terminate()

@@ -257,6 +257,31 @@ TEST_F(DatabaseRepairTest, ChangesOfRelease040PrevailOverTheCopy) {
   }
 }
 
+TEST_F(DatabaseRepairTest, CopyThatRelease040LeftOutdatedDoesNotReplaceADamagedPrimary) {
+  store_.save_uptime(disk_);
+  StoreChange change = make_change(kEndIndex, 2);
+  for (StoredTransferRecord& stored : change.rows.records) stored.save_uptime = 1s;
+  change.rows.records.back().record.name = "damaged";
+  const StoreChange removal{.removed_ids = {TransferId{mix_bits(1)}}};
+  ASSERT_THAT(store_.commit_change(disk_, make_change(0)), IsOk());
+  {
+    const auto connection = SqliteConnection::open(disk_, kDatabasePath).value();
+    ASSERT_THAT(apply_change(*connection, change), IsOk());
+    ASSERT_THAT(apply_change(*connection, removal), IsOk());
+    ASSERT_THAT(connection->write_checkpoint(), IsOk());
+  }
+  remove_files({&kDatabaseFilePaths.at(1), 1});
+  disk_.invert_byte(kDatabasePath, as_string_view(read_file(disk_, kDatabasePath)).find("damaged"));
+
+  StoreRows expected = make_change(1, kEndIndex).rows;
+  expected.records.back().save_uptime = 1s;
+  TransferStore store(kRecordDirectory);
+  EXPECT_EQ(compute_rows_checksum({.records = store.load_rows(disk_).value().records}),
+            compute_rows_checksum(expected));
+  EXPECT_THAT(store.get_damage_report(), HasSubstr("64 transfers were recovered"));
+  EXPECT_NE(disk_.find_node(kDatabasePath + ".damaged"), nullptr);
+}
+
 TEST_F(DatabaseRepairTest, CommitFailsWhileTheStateDirectoryIsUnmounted) {
   disk_.set_mount_point("/state");
   TransferStore store(kRecordDirectory);
