@@ -11,10 +11,7 @@ from tests.transfer.loop_disk import mount_file_system, requires_root
 pytestmark = requires_root
 
 
-@pytest.mark.parametrize(
-    "has_transfer",
-    [pytest.param(False, marks=pytest.mark.xfail(reason="fix31-3", raises=AssertionError)), True],
-)
+@pytest.mark.parametrize("has_transfer", [False, True])
 def test_mount_stays_expected(alice, bob, tmp_path, has_transfer):
     card = tmp_path / "card"
     card.mkdir()
