@@ -62,8 +62,8 @@ void StreamInput::append_pending_bytes(const TransferRecord& record, AppendCallb
 RecordBatcher::Preparation StreamInput::make_final_append(const TransferRecord& record) const {
   const bool is_finished = state_ == State::kFinished;
   if (written_size_ == record.size && is_finished == record.is_size_final) return nullptr;
-  return [writer = writer_, pending = pending_, size = written_size_,
-          is_appending = is_appending_, is_finished](FileSystem& file_system, StoreChange& change) {
+  return [writer = writer_, pending = pending_, size = written_size_, is_appending = is_appending_,
+          is_finished](FileSystem& file_system, StoreChange& change) {
     TransferRecord& changed = change.rows.records.front().record;
     const std::uint64_t offset = size - pending.size();
     PrefixDigest stored = get_spooled_digest(changed);
