@@ -33,8 +33,13 @@ std::optional<BindingState::Request> BindingState::handle_response(const BindRes
   return request;
 }
 
-void BindingState::adopt_challenge(const BindResponse& challenge) {
+void BindingState::adopt_challenge(const BindResponse& challenge, Duration rtt) {
   requests_.clear();
+  // The other family has another route.
+  lowest_rtt_ = Duration::max();
+  smoothed_rtt_.reset();
+  delays_ = {};
+  record_rtt(rtt);
   address_ = challenge.observed_address;
   cookie_ = challenge.cookie;
   failure_count_ = 0;

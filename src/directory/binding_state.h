@@ -28,8 +28,8 @@ class BindingState {
   /// Returns the request that `response` answers. Returns `std::nullopt` and changes nothing if it
   /// is a duplicate, is outdated or is for another binding.
   std::optional<Request> handle_response(const BindResponse& response, TimePoint now);
-  /// Continues from `challenge`, which answered a request in the other address family.
-  void adopt_challenge(const BindResponse& challenge);
+  /// Continues from `challenge`, which answered a request in the other address family after `rtt`.
+  void adopt_challenge(const BindResponse& challenge, Duration rtt);
 
   /// The outstanding request fails at `timeout_time`, and is duplicated at `hedge_time`.
   void set_timers(TimePoint timeout_time, TimePoint hedge_time);

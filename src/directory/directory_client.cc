@@ -207,6 +207,15 @@ void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
   implementation_->relays_.poll_relay(link, now);
 }
 
+void DirectoryClient::record_flow_report(LinkId link, TimePoint send_time) {
+  implementation_->relays_.record_flow_report(link, send_time);
+}
+
+void DirectoryClient::record_flow_timeout(LinkId link, TimePoint send_time, TimePoint now) {
+  implementation_->relays_.record_flow_timeout(link, send_time);
+  implementation_->finish_input(now);
+}
+
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
   implementation_->relays_.handle_clock_discontinuity(now);
   // An idle device resumes often, and its next burst is early enough.

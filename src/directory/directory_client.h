@@ -125,6 +125,10 @@ class DirectoryClient {
   void refresh_bindings(LinkId link, TimePoint now);
   /// Sends one proof on `link`, without repetitions, because nothing has been heard on it.
   void poll_relay(LinkId link, TimePoint now);
+  /// A relay has reported on the packet that a flow sent on `link` at `send_time`.
+  void record_flow_report(LinkId link, TimePoint send_time);
+  /// Such a report is overdue. If only the link's other address family works, it sends in that one.
+  void record_flow_timeout(LinkId link, TimePoint send_time, TimePoint now);
   /// The local clock has gained or lost an unknown time before `now`.
   void handle_clock_discontinuity(TimePoint now);
   /// Returns the clock that the round trips to the relays feed.

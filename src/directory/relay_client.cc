@@ -145,6 +145,14 @@ void RelayClient::poll_relay(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
 }
 
+void RelayClient::record_flow_report(LinkId link, TimePoint send_time) {
+  if (LinkBindings* bindings = find_link(link)) bindings->record_flow_report(send_time);
+}
+
+void RelayClient::record_flow_timeout(LinkId link, TimePoint send_time) {
+  if (LinkBindings* bindings = find_link(link)) bindings->record_flow_timeout(send_time);
+}
+
 PoolMapStatus RelayClient::get_pool_map_status() const {
   PoolMapStatus status;
   for (const HomeRelay& relay : pool_.relays) {

@@ -45,6 +45,8 @@ class RelayClient {
   void refresh_bindings(LinkId link, TimePoint now);
   void handle_link_return(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
+  void record_flow_report(LinkId link, TimePoint send_time);
+  void record_flow_timeout(LinkId link, TimePoint send_time);
   void refresh_all_bindings(TimePoint now);
   void handle_clock_discontinuity(TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;

@@ -25,14 +25,6 @@ using ::testing::SizeIs;
 constexpr LinkId kLink{2};
 constexpr std::size_t kIpv4HeaderSize = 28;
 
-std::vector<ServerSpec> make_dual_stack_specs() {
-  std::vector<ServerSpec> specs = make_server_specs(3);
-  for (std::size_t index = 0; index < specs.size(); ++index) {
-    specs[index].addresses.push_back(parse_address(fmt::format("[2001:db8::{}]:7400", index + 1)));
-  }
-  return specs;
-}
-
 /// One device with one link behind a NAT, and three relays, in virtual time. The device forwards
 /// packets to its own bindings.
 class RelayClientTest : public ::testing::Test {
@@ -179,7 +171,7 @@ class RelayClientTest : public ::testing::Test {
   }
 
   SeededRandom random_{7};
-  FleetAuthority fleet_ = FleetAuthority::create(make_dual_stack_specs(), random_).value();
+  FleetAuthority fleet_ = FleetAuthority::create(make_dual_stack_specs(3), random_).value();
   std::shared_ptr<const DeviceIdentity> identity_ =
       std::make_shared<DeviceIdentity>(fleet_.issue_device("alice", random_));
   PoolKeys keys_ = derive_pool_keys(fleet_.get_server_identity(ServerId{0}).pool_secret,

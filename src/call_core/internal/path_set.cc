@@ -184,6 +184,7 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   RelayFlow& flow = *path->traffic->flow;
   const std::optional<RelayFlow::Answer> answer = flow.handle_report(report, now);
   if (!answer) return;
+  context_.directory.record_flow_report(path->link, answer->send_time);
   if (answer->fan_out_relay) {
     links_.get_group_sender()
         .get_router(path->link)
@@ -554,8 +555,13 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
   };
   if (has_passed(get_overdue_time(path, now))) {
     path.mark_suspect(now);
-    if (path.is_relayed())
-      links_.get_monitor(path.link).record_timeout(path.traffic->flow->get_unanswered_time());
+    if (path.is_relayed()) {
+      const TimePoint send_time = path.traffic->flow->get_unanswered_time();
+      links_.get_monitor(path.link).record_timeout(send_time);
+      // On a congested link, a queue is the likely cause, which probes would lengthen.
+      if (!metrics_.is_link_congested(path.link))
+        context_.directory.record_flow_timeout(path.link, send_time, now);
+    }
     if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out())
       links_.get_group_sender().get_router(path.link).record_timeout(*route, now);
   }
