@@ -15,10 +15,10 @@ void FamilyFailureDetector::set_state(State state, TimePoint timeout_time) {
   timeout_time_ = timeout_time;
 }
 
-void FamilyFailureDetector::record_timeout(TimePoint send_time, TimePoint probe_time) {
+void FamilyFailureDetector::expect_answer(TimePoint send_time, TimePoint probe_time) {
   if (state_ != State::kWorking || answered_send_time_ > send_time) return;
   probe_count_ = 0;
-  set_state(State::kOverdue, probe_time);
+  set_state(State::kUnanswered, probe_time);
 }
 
 void FamilyFailureDetector::record_answer(TimePoint send_time) {

@@ -16,9 +16,9 @@ class FamilyFailureDetector {
     kChangeFamily,
   };
 
-  /// The answer to a packet of `send_time` is overdue. Unless another arrives first, the families
-  /// are probed at `probe_time`.
-  void record_timeout(TimePoint send_time, TimePoint probe_time);
+  /// A packet of `send_time` is unanswered. Unless an answer arrives first, the families are probed
+  /// at `probe_time`.
+  void expect_answer(TimePoint send_time, TimePoint probe_time);
   /// A relay has answered a packet of `send_time` in the sending family.
   void record_answer(TimePoint send_time);
   /// The answer in the other family is overdue at `timeout_time`.
@@ -30,7 +30,7 @@ class FamilyFailureDetector {
   [[nodiscard]] TimePoint get_next_timeout() const { return timeout_time_; }
 
  private:
-  enum class State : std::uint8_t { kWorking, kOverdue, kProbing, kOtherFamilyAnswered };
+  enum class State : std::uint8_t { kWorking, kUnanswered, kProbing, kOtherFamilyAnswered };
 
   void set_state(State state, TimePoint timeout_time);
 

@@ -216,16 +216,17 @@ bool LinkBindings::needs_comparison(const Slot& slot) {
 
 void LinkBindings::compare_families(Slot& slot, TimePoint now) {
   // The request that left with the probe has met the same queue.
-  if (!slot.probe_rtt || slot.answer_time <= slot.probe_time) return;
-  const Duration gain = slot.state.get_min_rtt() - *std::exchange(slot.probe_rtt, std::nullopt);
+  if (!slot.probe_answer || slot.answer_time <= slot.probe_time) return;
+  const Duration gain = slot.state.get_min_rtt() - slot.probe_answer->rtt;
   const Duration min_gain = slot.family == default_family_ ? kFamilyRttMargin : -kFamilyRttMargin / 2;
   if (gain > min_gain && is_reference_slot(slot))
     set_preferred_family(get_other_family(slot.family), now);
+  slot.probe_answer.reset();
 }
 
-void LinkBindings::record_flow_timeout(TimePoint send_time) {
+void LinkBindings::expect_answer(TimePoint send_time) {
   if (const Slot* slot = find_nearest_slot(family_)) {
-    failure_detector_.record_timeout(send_time,
+    failure_detector_.expect_answer(send_time,
                                      send_time + slot->state.get_min_rtt() + kFailureProbeDelay);
   }
 }
@@ -248,7 +249,10 @@ void LinkBindings::set_preferred_family(AddressFamily family, TimePoint now) {
   failure_detector_ = {};
   fill_slots(now);
   probe_count_ = 0;
-  send_periodic_probes(now);
+  for (Slot& slot : slots_) {
+    if (slot.family == slot.assigned_family) continue;
+    slot.probe_answer ? change_slot_family(slot, now) : send_probe(slot, now);
+  }
   update_reachability();
 }
 
@@ -364,7 +368,7 @@ void LinkBindings::send_probe(Slot& slot, TimePoint now) {
   const BindRequest request = create_request(relay);
   slot.probe_sequence = request.sequence;
   slot.probe_time = now;
-  slot.probe_rtt.reset();
+  slot.probe_answer.reset();
   send_message(relay, request);
 }
 
@@ -433,7 +437,10 @@ void LinkBindings::poll_relay(TimePoint now) {
   const auto get_rank = [this](const Slot& slot) {
     return std::pair(!is_advertised(slot), slot.state.get_last_request().send_time);
   };
-  send_request(*std::ranges::min_element(slots_, {}, get_rank), now);
+  Slot& slot = *std::ranges::min_element(slots_, {}, get_rank);
+  send_request(slot, now);
+  // A device that only listens has no flow whose reports could be overdue.
+  if (slot.family == family_) expect_answer(now);
 }
 
 void LinkBindings::withdraw_certificate() {
@@ -558,6 +565,7 @@ void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, b
 void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now) {
   slot.probe_sequence.reset();
   const Duration rtt = now - slot.probe_time;
+  slot.probe_answer = {response, rtt};
   if (slot.family == family_) {
     failure_detector_.record_probe_answer(
         slot.probe_time + std::max(rtt, slot.state.get_min_rtt()) + kFamilyRttMargin +
@@ -565,17 +573,21 @@ void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& respons
   }
   if (slot.family != slot.assigned_family ||
       slot.state.get_failure_count() >= kFamilyFailureCount) {
-    slot.family = get_other_family(slot.family);
-    slot.state.adopt_challenge(response, rtt);
-    probe_count_ = std::min(probe_count_, 1U);
-    probed_address_.reset();
-    start_request(slot, now);
+    change_slot_family(slot, now);
   } else {
     probed_address_ = response.observed_address;
-    slot.probe_rtt = rtt;
     compare_families(slot, now);
   }
   update_reachability();
+}
+
+void LinkBindings::change_slot_family(Slot& slot, TimePoint now) {
+  slot.family = get_other_family(slot.family);
+  slot.state.adopt_challenge(slot.probe_answer->challenge, slot.probe_answer->rtt);
+  slot.probe_answer.reset();
+  probe_count_ = std::min(probe_count_, 1U);
+  probed_address_.reset();
+  start_request(slot, now);
 }
 
 void LinkBindings::sample_clock(Slot& slot, const BindResponse& response, TimePoint send_time,

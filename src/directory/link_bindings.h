@@ -77,8 +77,8 @@ class LinkBindings {
   void poll_relay(TimePoint now);
   /// A relay has reported on a flow's packet of `send_time`.
   void record_flow_report(TimePoint send_time) { failure_detector_.record_answer(send_time); }
-  /// The report on a flow's packet of `send_time` is overdue.
-  void record_flow_timeout(TimePoint send_time);
+  /// Tests both families unless a packet of `send_time` or later is answered soon.
+  void expect_answer(TimePoint send_time);
   /// Sends a last proof to each relay, which then forgets the device's certificate.
   void withdraw_certificate();
 
@@ -102,6 +102,11 @@ class LinkBindings {
   [[nodiscard]] std::optional<SocketAddress> find_binding_address(ServerId server);
 
  private:
+  struct ProbeAnswer {
+    BindResponse challenge;
+    Duration rtt{};
+  };
+
   struct Slot {
     RelayBinding binding;
     /// Differs from `family` while the assigned one does not work.
@@ -111,7 +116,7 @@ class LinkBindings {
     bool is_speculative = false;
     std::optional<std::uint32_t> probe_sequence;
     TimePoint probe_time = kDistantPast;
-    std::optional<Duration> probe_rtt;  ///< Until `compare_families` has used it.
+    std::optional<ProbeAnswer> probe_answer;  ///< Until the slot's own request is answered.
     TimePoint answer_time = kDistantPast;
     BindingState state;
   };
@@ -165,6 +170,8 @@ class LinkBindings {
   void refresh_other_slots(const Slot& slot, bool has_new_mapping, bool was_unreachable,
                            Duration rtt, TimePoint now);
   void handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now);
+  /// Moves the binding to the other family. Precondition: `slot` has a `probe_answer`.
+  void change_slot_family(Slot& slot, TimePoint now);
   /// Gives the device clock the time in `response`, which answers a request from `send_time`.
   void sample_clock(Slot& slot, const BindResponse& response, TimePoint send_time, TimePoint now);
   void update_sustained_rtt(Duration rtt, TimePoint now);

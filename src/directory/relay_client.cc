@@ -150,7 +150,7 @@ void RelayClient::record_flow_report(LinkId link, TimePoint send_time) {
 }
 
 void RelayClient::record_flow_timeout(LinkId link, TimePoint send_time) {
-  if (LinkBindings* bindings = find_link(link)) bindings->record_flow_timeout(send_time);
+  if (LinkBindings* bindings = find_link(link)) bindings->expect_answer(send_time);
 }
 
 PoolMapStatus RelayClient::get_pool_map_status() const {
