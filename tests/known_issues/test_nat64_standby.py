@@ -12,13 +12,14 @@ from lab import Nat
 from lab.services import NameServer, start_nat64_gateway
 
 MAX_GAP_MS = 300
+HANDSHAKE_TIMEOUT_MS = 2000
 NAT64_PREFIX = IPv6Network("2001:db8:64::/96")
 DISCOVERY_ADDRESS = IPv4Address("192.0.0.170")
 PLAIN_RECORDS = {"ipv4only.arpa": [str(DISCOVERY_ADDRESS)]}
 DNS64_RECORDS = {"ipv4only.arpa": [str(NAT64_PREFIX[int(DISCOVERY_ADDRESS)])]}
 
 
-def measure_gap_ms(lab, fleet, wifi_records):
+def measure_gap_ms(lab, fleet, wifi_records, is_silent=False):
     """The resolver answers with `wifi_records` until Wi-Fi is down, and then as the carrier's."""
     start_nat64_gateway(lab, NAT64_PREFIX)
     name_server = NameServer(lab)
@@ -26,7 +27,7 @@ def measure_gap_ms(lab, fleet, wifi_records):
     alice = fleet.add_phone("alice", wifi=lab.add_wifi(), lte=lab.add_lte(ipv4=False, ipv6=True))
     call = alice.start_call(fleet.add_phone("bob", lte=lab.add_lte(Nat.SYMMETRIC)))
     time.sleep(10)
-    start_time = alice.wifi.set_down() - 0.2
+    start_time = (alice.wifi.fail() if is_silent else alice.wifi.set_down()) - 0.2
     name_server.serve(DNS64_RECORDS)
     call.wait_for_audio()
     gaps_ms = [stream.get_report(start_time).gap_ms for stream in call.streams]
@@ -37,6 +38,11 @@ def measure_gap_ms(lab, fleet, wifi_records):
 @pytest.mark.xfail(reason="core10-4", raises=AssertionError)
 def test_call_fails_over_to_nat64_whose_prefix_only_the_carrier_resolves(lab, fleet):
     assert measure_gap_ms(lab, fleet, PLAIN_RECORDS) <= MAX_GAP_MS
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_failover_waits_for_no_handshake_through_the_unanswered_prefix(lab, fleet, is_silent):
+    assert measure_gap_ms(lab, fleet, PLAIN_RECORDS, is_silent) < HANDSHAKE_TIMEOUT_MS
 
 
 def test_call_fails_over_to_nat64_whose_prefix_is_known(lab, fleet):
