@@ -51,7 +51,6 @@ def measure_gap_ms(lab, failed_family, listener_count):
     return max(gaps_ms)
 
 
-@pytest.mark.xfail(reason="core10-1", raises=AssertionError)
 @pytest.mark.parametrize("listener_count", [1, 3])
 def test_speaker_continues_over_ipv6_when_ipv4_fails(lab, listener_count):
     assert measure_gap_ms(lab, "ip", listener_count) <= MAX_GAP_MS
@@ -90,7 +89,6 @@ def measure_on_time_ratio(lab, **delays_ms):
     return min(ratios)
 
 
-@pytest.mark.xfail(reason="core10-5", raises=AssertionError)
 def test_speaker_uses_ipv6_when_ipv4_is_too_slow(lab):
     assert measure_on_time_ratio(lab, ipv4_delay_ms=80, ipv6_delay_ms=0) >= 0.95
 
