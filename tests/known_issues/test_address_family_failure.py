@@ -1,4 +1,4 @@
-"""A speaker on a dual-stack link is silent while its IPv4 is broken or slow, although IPv6 works.
+"""One address family of a dual-stack link is broken or slow, while the other works.
 
 Expected (P2): audio resumes within 300 ms while one path works and meets the deadline.
 """
@@ -26,10 +26,13 @@ def start_dual_stack_fleet(lab):
     return fleet
 
 
-def measure_gap_ms(lab, failed_family, listener_count):
+def measure_gap_ms(lab, failed_family, listener_count, ipv6_delay_ms=None):
     """`failed_family` is the nftables family that the speaker's router stops forwarding."""
     fleet = start_dual_stack_fleet(lab)
-    network = lab.add_wifi(Nat.SYMMETRIC, ipv6=True)
+    if ipv6_delay_ms is None:
+        network = lab.add_wifi(Nat.SYMMETRIC, ipv6=True)
+    else:
+        network = add_dual_stack_wifi(lab, ipv4_delay_ms=0, ipv6_delay_ms=ipv6_delay_ms)
     speaker = fleet.add_phone("speaker", wifi=network)
     listeners = [
         fleet.add_phone(f"listener{index}", lte=lab.add_lte(Nat.SYMMETRIC))
@@ -58,6 +61,11 @@ def test_speaker_continues_over_ipv6_when_ipv4_fails(lab, listener_count):
 
 def test_speaker_continues_over_ipv4_when_ipv6_fails(lab):
     assert measure_gap_ms(lab, "ip6", listener_count=3) <= MAX_GAP_MS
+
+
+@pytest.mark.xfail(reason="core10-1", raises=AssertionError)
+def test_call_continues_over_a_much_slower_ipv6_when_ipv4_fails(lab):
+    assert measure_gap_ms(lab, "ip", listener_count=1, ipv6_delay_ms=45) <= MAX_GAP_MS
 
 
 def add_dual_stack_wifi(lab, ipv4_delay_ms, ipv6_delay_ms):

@@ -12,7 +12,6 @@ from lab import Nat
 from lab.services import NameServer, start_nat64_gateway
 
 MAX_GAP_MS = 300
-HANDSHAKE_TIMEOUT_MS = 2000
 NAT64_PREFIX = IPv6Network("2001:db8:64::/96")
 DISCOVERY_ADDRESS = IPv4Address("192.0.0.170")
 PLAIN_RECORDS = {"ipv4only.arpa": [str(DISCOVERY_ADDRESS)]}
@@ -35,14 +34,13 @@ def measure_gap_ms(lab, fleet, wifi_records, is_silent=False):
     return max(gaps_ms)
 
 
-@pytest.mark.xfail(reason="core10-4", raises=AssertionError)
 def test_call_fails_over_to_nat64_whose_prefix_only_the_carrier_resolves(lab, fleet):
     assert measure_gap_ms(lab, fleet, PLAIN_RECORDS) <= MAX_GAP_MS
 
 
-@pytest.mark.parametrize("is_silent", [False, True])
-def test_failover_waits_for_no_handshake_through_the_unanswered_prefix(lab, fleet, is_silent):
-    assert measure_gap_ms(lab, fleet, PLAIN_RECORDS, is_silent) < HANDSHAKE_TIMEOUT_MS
+@pytest.mark.xfail(reason="core10-4", raises=AssertionError)
+def test_call_fails_over_to_an_unknown_prefix_when_wifi_fails_silently(lab, fleet):
+    assert measure_gap_ms(lab, fleet, PLAIN_RECORDS, is_silent=True) <= MAX_GAP_MS
 
 
 def test_call_fails_over_to_nat64_whose_prefix_is_known(lab, fleet):

@@ -56,16 +56,10 @@ void Nat64Discovery::set_links(std::vector<OpenLink> links) {
 }
 
 void Nat64Discovery::handle_unanswered_link(const OpenLink& link) {
-  const TimePoint now = read_clock();
-  if (link.uses_nat64()) {
-    if (network_.links.size() == 1) doubt_time_ = now;
-  } else if (now - doubt_time_ < kDiscoveryDuration && now - restart_time_ >= kDiscoveryDuration) {
-    restart_queries();
-  }
+  if (link.uses_nat64() && network_.links.size() == 1) doubt_time_ = read_clock();
 }
 
 void Nat64Discovery::restart_queries() {
-  restart_time_ = read_clock();
   retry_interval_ = kFirstRetryInterval;
   retry_timer_.set_deadline(network_.links.empty() ? kNever : kDistantPast);
 }

@@ -27,7 +27,7 @@ class Nat64Discovery {
   void set_servers(std::shared_ptr<const ServerIndex> servers, AddressTranslator translator);
   /// Queries DNS, with retries, if a link uses NAT64. Any changed link may be the resolver's.
   void set_links(std::vector<OpenLink> links);
-  /// No server answers on `link`, so its prefix may be wrong, or the system may change its resolver.
+  /// No server answers on `link`, so its prefix may be wrong.
   void handle_unanswered_link(const OpenLink& link);
   /// Queries DNS once, if a link uses NAT64.
   void query_prefix();
@@ -61,7 +61,6 @@ class Nat64Discovery {
   std::uint64_t link_generation_ = 0;
   /// When all of `network_.links` were last replaced, or the only one was unanswered.
   TimePoint doubt_time_ = kDistantPast;
-  TimePoint restart_time_ = kDistantPast;  ///< Of the retries.
   Duration retry_interval_{};
   std::size_t running_query_count_ = 0;
   std::optional<Comparison> comparison_;
