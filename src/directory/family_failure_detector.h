@@ -7,7 +7,8 @@
 namespace roamlink {
 
 /// Tells the failure of the address family in which a link sends from a loss, a queue, or the
-/// failure of a relay or of the whole link. Only then does a relay answer in the other family alone.
+/// failure of a relay or of the whole link. Only then does a relay answer in the other family
+/// alone.
 class FamilyFailureDetector {
  public:
   enum class Action : std::uint8_t {

@@ -218,7 +218,8 @@ void LinkBindings::compare_families(Slot& slot, TimePoint now) {
   // The request that left with the probe has met the same queue.
   if (!slot.probe_answer || slot.answer_time <= slot.probe_time) return;
   const Duration gain = slot.state.get_min_rtt() - slot.probe_answer->rtt;
-  const Duration min_gain = slot.family == default_family_ ? kFamilyRttMargin : -kFamilyRttMargin / 2;
+  const Duration min_gain =
+      slot.family == default_family_ ? kFamilyRttMargin : -kFamilyRttMargin / 2;
   if (gain > min_gain && is_reference_slot(slot))
     set_preferred_family(get_other_family(slot.family), now);
   slot.probe_answer.reset();
@@ -227,7 +228,7 @@ void LinkBindings::compare_families(Slot& slot, TimePoint now) {
 void LinkBindings::expect_answer(TimePoint send_time) {
   if (const Slot* slot = find_nearest_slot(family_)) {
     failure_detector_.expect_answer(send_time,
-                                     send_time + slot->state.get_min_rtt() + kFailureProbeDelay);
+                                    send_time + slot->state.get_min_rtt() + kFailureProbeDelay);
   }
 }
 
@@ -364,7 +365,8 @@ void LinkBindings::send_request(Slot& slot, TimePoint now) {
 
 void LinkBindings::send_probe(Slot& slot, TimePoint now) {
   if (!can_probe(slot)) return;
-  const SocketAddress relay = *find_relay_address(slot.binding.server, get_other_family(slot.family));
+  const SocketAddress relay =
+      *find_relay_address(slot.binding.server, get_other_family(slot.family));
   const BindRequest request = create_request(relay);
   slot.probe_sequence = request.sequence;
   slot.probe_time = now;
@@ -384,7 +386,8 @@ void LinkBindings::send_periodic_probes(TimePoint now) {
     const AddressFamily family = get_other_family(slot.family);
     const bool lacks_observation =
         !probed_address_ && count_observations(family) < (family == AddressFamily::kIpv4 ? 2 : 1);
-    if (!slot.state.is_answering() || (slot.family == slot.assigned_family && !lacks_observation && !needs_comparison(slot))) {
+    if (!slot.state.is_answering() ||
+        (slot.family == slot.assigned_family && !lacks_observation && !needs_comparison(slot))) {
       continue;
     }
     send_probe(slot, now);
@@ -594,8 +597,8 @@ void LinkBindings::sample_clock(Slot& slot, const BindResponse& response, TimePo
                                 TimePoint now) {
   if (response.status == BindStatus::kChallenge) return;
   const std::uint64_t route = 2 * clock_route_ + (slot.family == AddressFamily::kIpv6 ? 1 : 0);
-  const std::optional<LinkDelays> delays = context_.get_clock().add_sample(
-      slot.binding.server, route, send_time, response.time, now);
+  const std::optional<LinkDelays> delays =
+      context_.get_clock().add_sample(slot.binding.server, route, send_time, response.time, now);
   if (delays) slot.state.set_delays(*delays);
 }
 

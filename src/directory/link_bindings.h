@@ -54,7 +54,8 @@ struct PoolAccess {
 /// A dual-stack link binds at its second live relay in its other address family, so that it stays
 /// reachable when a NAT silently changes its IPv4 mappings. A probe is a request in the family that
 /// a binding does not use. It changes nothing at the relay, and its answer shows that family works.
-/// The link sends in its default family, unless a probe has shown that to be slow or to have failed.
+/// The link sends in its default family, unless a probe has shown that to be slow or to have
+/// failed.
 class LinkBindings {
  public:
   /// Sends the first requests. References must outlive this object.
@@ -132,7 +133,8 @@ class LinkBindings {
   [[nodiscard]] bool is_advertised(const Slot& slot) const;
   /// Returns the preferred family, unless only the other has a binding that answers.
   [[nodiscard]] AddressFamily select_working_family() const;
-  /// Returns whether the link can also address the relay of `slot` in the family that it does not use.
+  /// Returns whether the link can also address the relay of `slot` in the family that it does not
+  /// use.
   [[nodiscard]] bool can_probe(const Slot& slot) const;
   /// Returns the answering slot with the least RTT of those that can be probed, or null. It is in
   /// `family` if any is.

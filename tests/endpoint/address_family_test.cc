@@ -31,7 +31,8 @@ class AddressFamilyTest : public testing::TestWithParam<std::size_t> {
 
   Duration get_delay(const Phone& phone, const RecordedDatagram& datagram) {
     const SocketAddress& server = datagram.route.remote;
-    return &phone == &alice ? delays[server.get_family()] + server_delays[server.get_ip().back()] : 15ms;
+    return &phone == &alice ? delays[server.get_family()] + server_delays[server.get_ip().back()]
+                            : 15ms;
   }
 
   bool is_lost(const Phone& phone, const RecordedDatagram& datagram) {
@@ -62,7 +63,8 @@ class AddressFamilyTest : public testing::TestWithParam<std::size_t> {
       if (deliveries.empty()) return sent_frame_count;
       longest_gap = std::max(longest_gap, sent_frame_count - deliveries.back().sequence - 1);
       for (std::size_t index = 1; index < deliveries.size(); ++index) {
-        longest_gap = std::max(longest_gap, deliveries[index].sequence - deliveries[index - 1].sequence - 1);
+        longest_gap =
+            std::max(longest_gap, deliveries[index].sequence - deliveries[index - 1].sequence - 1);
       }
       deliveries.erase(deliveries.begin(), deliveries.end() - 1);
     }

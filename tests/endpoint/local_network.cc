@@ -6,8 +6,16 @@ namespace roamlink::test {
 namespace {
 
 /// An IPv6 address ends with the four bytes of the IPv4 address.
-SocketAddress get_address(const Phone& phone, LinkId link, AddressFamily family = AddressFamily::kIpv4) {
-  Bytes ip{0x20, 0x01, 0x0d, 0xb8, 0, 1, 0, 0, 0, 0, 0, 0, 10, to_underlying(link), 0, phone.host_number};
+SocketAddress get_address(const Phone& phone, LinkId link,
+                          AddressFamily family = AddressFamily::kIpv4) {
+  Bytes ip{0x20, 0x01,
+           0x0d, 0xb8,
+           0,    1,
+           0,    0,
+           0,    0,
+           0,    0,
+           10,   to_underlying(link),
+           0,    phone.host_number};
   return {ByteView(ip).last(family == AddressFamily::kIpv4 ? 4 : ip.size()), 4000};
 }
 
@@ -64,7 +72,8 @@ void LocalNetwork::start_pool() {
 void LocalNetwork::send_to_pool(const Phone& sender, const RecordedDatagram& datagram) {
   const std::optional<Duration> delay = find_uplink_delay(sender, datagram);
   if (!delay) return;
-  const SocketAddress source = get_address(sender, datagram.route.link, datagram.route.remote.get_family());
+  const SocketAddress source =
+      get_address(sender, datagram.route.link, datagram.route.remote.get_family());
   uplink_transits_.emplace(now + *delay, std::pair(source, datagram));
   deliver_uplink_transits();
 }

@@ -78,7 +78,9 @@ class LocalNetwork {
   explicit LocalNetwork(std::vector<Segment> initial_segments = {Segment{}},
                         const Tuning& tuning = {},
                         const std::vector<ServerSpec>& servers = make_server_specs(3))
-      : segments(std::move(initial_segments)), tuning_(tuning), fleet_(FleetAuthority::create(servers, random_).value()) {}
+      : segments(std::move(initial_segments)),
+        tuning_(tuning),
+        fleet_(FleetAuthority::create(servers, random_).value()) {}
 
   Phone& add_phone(const std::string& name, DevicePermissions permissions = {});
   /// Replaces the phone's Endpoint, as after a crash.

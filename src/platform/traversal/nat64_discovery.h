@@ -37,7 +37,8 @@ class Nat64Discovery {
   struct Comparison {
     Nat64Prefix previous;
     Nat64Prefix candidate;
-    /// The previous prefix is that of another network or gets no answers, so its timeout is not awaited.
+    /// The previous prefix is that of another network or gets no answers, so its timeout is not
+    /// awaited.
     bool is_previous_in_doubt = false;
     bool has_previous_answered = false;
     bool has_candidate_answered = false;
