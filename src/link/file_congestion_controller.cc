@@ -431,7 +431,11 @@ double FileCongestionController::get_target_rate() const {
         std::max(1 - delay / kThinTransmissionDelay, conditions_.has_voice ? 0 : kSlowLinkShare);
     rate = std::min(rate, std::max(share * kSmallPacketSize / delay, kTrickleRate));
   }
-  return std::clamp(conditions_.allowance.value_or(rate), rate - kMaxAllowanceDecrease, rate);
+  // An allowance falls with any delayed packets, and a lower rate does not prevent noise.
+  const bool is_noisy = is_path_noisy(sample_time_) && sample_time_ - move_time_ > kCrowdDuration;
+  const double allowance =
+      std::max(conditions_.allowance.value_or(rate), is_noisy ? kMaxTolerantRate : 0);
+  return std::clamp(allowance, rate - kMaxAllowanceDecrease, rate);
 }
 
 double FileCongestionController::get_pacing_rate(TimePoint now) const {
@@ -525,11 +529,14 @@ bool FileCongestionController::needs_headroom(TimePoint now) const {
   if (conditions_.is_link_shared && !conditions_.allowance && !setting_.is_starting &&
       setting_.rate < kMinHeadroomRate)
     return false;
+  return (conditions_.serves_calls || conditions_.is_link_shared) && !is_path_noisy(now);
+}
+
+bool FileCongestionController::is_path_noisy(TimePoint now) const {
   // A full link is noisy too, and a fast sender may be what fills it.
-  const bool is_noisy =
-      setting_.rate < kMaxTolerantRate && meter_.get_noise_delay() > meter_.get_threshold() / 2;
-  return (conditions_.serves_calls || conditions_.is_link_shared) && !is_noisy &&
-         now - meter_.get_stall_time() > kStallMemory;
+  return (setting_.rate < kMaxTolerantRate &&
+          meter_.get_noise_delay() > meter_.get_threshold() / 2) ||
+         now - meter_.get_stall_time() <= kStallMemory;
 }
 
 double FileCongestionController::get_move_headroom_duration() const {

@@ -110,5 +110,20 @@ TEST(LinkRestrictionTest, CrewMembersFileRegainsItsRateAfterAFailoverToALinkWith
   EXPECT_GE(run.summary.find_ratio("file_link_utilization").value_or(0), 0.33);
 }
 
+TEST(LinkRestrictionTest, CrewMembersFileKeepsItsRateThroughFrequentStalls) {
+  double total_utilization = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const TestRun run(
+        {"duration_s=45", "measurement.window_s=34",
+         "populations.phone={count=5, crew_size=9, links=['lte']}", "voice.min_frame_size=20",
+         "calls.pair={pairing='crew', count=3, channel_talk_share=0.95}",
+         "transfers.a={from='phone', pairing='in_order', size_mb=200, start_s=10}",
+         "links.lte.tail_jitter_ms=5", "links.lte.max_tail_jitter_ms=40"},
+        seed);
+    total_utilization += run.summary.find_ratio("file_link_utilization").value_or(0);
+  }
+  EXPECT_GE(total_utilization / 4, 0.2);
+}
+
 }  // namespace
 }  // namespace roamlink::sim
