@@ -231,6 +231,41 @@ TEST_F(LinkEstimatorTest, LongCongestionEndsAtATimeThatDependsOnTheLocalClock) {
   }
 }
 
+TEST_F(LinkEstimatorTest, LongCongestionUnderTrafficWithDelayedPacketsEndsAtTheSameTime) {
+  // Delayed packets keep the link contended, and are no queue.
+  const auto send_with_spikes = [this](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      for (const Duration interval : {860ms, 100ms}) {
+        send_packets(interval);
+        send_packet(10ms);
+      }
+    }
+  };
+  for (const Duration phase : {0us, 900us}) {
+    estimator_ = LinkEstimator();
+    estimator_.set_expects_contention(true);
+    pause_for(phase);
+    send_packets(2s);
+    send_packets(100ms, 50ms);
+    send_with_spikes(13);
+    EXPECT_TRUE(get_limit().is_congested);
+    send_with_spikes(2);
+    EXPECT_EQ(get_limit().is_congested, phase == 0us);
+  }
+}
+
+TEST_F(LinkEstimatorTest, StandingQueueThatOverflowsIsAShortage) {
+  send_packets(2s);
+  for (Duration delay = 10ms; delay < 60ms; delay += 10ms) send_packet(delay);
+  send_packets(200ms, 60ms);
+  EXPECT_EQ(get_limit().level, 0);
+  for (int index = 0; index < 100; ++index) {
+    send_packet(60ms);
+    estimator_.record_delivery(1, index % 5 == 0 ? 0 : 1, now_);
+  }
+  EXPECT_EQ(get_limit().level, kMinLevel);
+}
+
 TEST_F(LinkEstimatorTest, HasShortageOnlyIfTheQueueOutlastsLevelZero) {
   send_packets(2s);
   for (Duration delay = 10ms; delay < 60ms; delay += 10ms) send_packet(delay);

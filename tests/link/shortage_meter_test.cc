@@ -34,6 +34,21 @@ TEST_F(ShortageMeterTest, ConstantModerateDelayDoesNotSaturate) {
   EXPECT_TRUE(meter_.is_saturated(now_));
 }
 
+TEST_F(ShortageMeterTest, SaturatesAtAChangeOf12MsOrWithLossAtAnExcessOf40Ms) {
+  const auto is_saturated_by = [this](Duration excess, Duration change, bool has_loss) {
+    meter_ = ShortageMeter(800ms);
+    add_samples(10s, excess, has_loss);
+    add_samples(100ms, excess + change, has_loss);
+    return meter_.is_saturated(now_);
+  };
+  for (const bool has_loss : {false, true}) {
+    EXPECT_FALSE(is_saturated_by(20ms, 11ms, has_loss));
+    EXPECT_TRUE(is_saturated_by(20ms, 13ms, has_loss));
+    EXPECT_FALSE(is_saturated_by(39ms, 0ms, has_loss));
+    EXPECT_EQ(is_saturated_by(40ms, 0ms, has_loss), has_loss);
+  }
+}
+
 TEST_F(ShortageMeterTest, LongDelayWithoutLossSaturatesOnlyIfItChangesQuickly) {
   add_samples(5s, 150ms, /*has_loss=*/false);
   Duration excess = 150ms;
