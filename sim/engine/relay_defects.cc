@@ -36,14 +36,20 @@ void RelayDefects::modify_input(Datagram& datagram) const {
   datagram.payload.assign(sealed.begin(), sealed.end());
 }
 
+void RelayDefects::observe_output(const SocketAddress& destination, const DatagramOrigin& origin) {
+  if (pool_.ignores_unanswered_media && origin.has_media)
+    media_addresses_[origin.connection_id.value()] = destination;
+}
+
 std::vector<SocketAddress> RelayDefects::list_flow_destinations(const DatagramOrigin& origin,
                                                                 bool is_forwarded) const {
-  if (is_forwarded && !pool_.forwards_without_proof) return {};
   std::vector<SocketAddress> destinations;
   for (std::uint8_t link = 0; link < kMaxLinkCount; ++link) {
     const auto entry = unproven_addresses_.find(make_binding_id(origin.listener, LinkId{link}));
     if (entry != unproven_addresses_.end()) destinations.push_back(entry->second);
   }
+  const auto entry = media_addresses_.find(origin.connection_id.value());
+  if (!is_forwarded && entry != media_addresses_.end()) destinations.push_back(entry->second);
   return destinations;
 }
 
@@ -52,7 +58,8 @@ std::vector<RelayDefects::Output> RelayDefects::list_extra_outputs(const Datagra
   if (!pool_.forwards_without_proof && !pool_.ignores_unanswered_media) return {};
   const PacketLayers layers = remove_headers(datagram.payload);
   const std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
-  if (const auto* request = message ? std::get_if<BindRequest>(&*message) : nullptr) {
+  if (const auto* request = message ? std::get_if<BindRequest>(&*message) : nullptr;
+      request != nullptr && pool_.forwards_without_proof) {
     unproven_addresses_[make_binding_id(request->device, request->link)] = datagram.source;
   }
   DatagramOrigin origin = datagram.origin;

@@ -24,6 +24,7 @@ class RelayDefects {
 
   /// Call it before the relay handles `datagram`.
   void modify_input(Datagram& datagram) const;
+  void observe_output(const SocketAddress& destination, const DatagramOrigin& origin);
   /// Returns what the defective relay sends for the input `datagram` beyond the correct one, which
   /// has forwarded its packet if `is_forwarded`.
   [[nodiscard]] std::vector<Output> list_extra_outputs(const Datagram& datagram, bool is_forwarded,
@@ -37,6 +38,8 @@ class RelayDefects {
   const ServerIdentity& identity_;
   /// The source of the last bind request of each binding.
   absl::flat_hash_map<BindingId, SocketAddress> unproven_addresses_;
+  /// Where the last media of each connection went.
+  absl::flat_hash_map<ConnectionId, SocketAddress> media_addresses_;
 };
 
 }  // namespace roamlink::sim

@@ -167,6 +167,7 @@ int ServerPartition::drain_relay(RunTime send_time) {
     DatagramOrigin origin =
         relay_tracker_.match_output(output->payload, send_time, now_)
             .value_or(DatagramOrigin{.send_time = now_, .traffic_class = output->traffic_class});
+    relay_defects_.observe_output(output->flow.remote, origin);
     origin.is_for_gateway = output->flow.channel != 0;
     add_to_bucket<std::uint64_t>(
         record_.relay_bytes, now_,

@@ -96,8 +96,15 @@ TEST(CheckerTest, P1FiresIfARelayForwardsForTheOneRoundTripBeforeAProof) {
 
 TEST(CheckerTest, P1FiresIfARelayIgnoresUnansweredMediaOrHandovers) {
   EXPECT_EQ(count_takeover_violations(Check::kStrayMedia), 0U);
-  for (const char* defect : {"pool.ignores_unanswered_media=true", "pool.ignores_handovers=true"})
-    EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {defect}), 0U) << defect;
+  EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {"pool.ignores_handovers=true"}), 0U);
+  // A speaker leaves a silent relay before its limit, if the pool has another.
+  const std::string single_server = "pool.server_count=1";
+  const std::string defect = "pool.ignores_unanswered_media=true";
+  EXPECT_EQ(count_takeover_violations(Check::kStrayMedia, {single_server}), 0U);
+  EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {single_server, defect}), 0U);
+  EXPECT_GT(
+      count_takeover_violations(Check::kStrayMedia, {"pool.forwards_without_proof=true", defect}),
+      0U);
 }
 
 TEST(CheckerTest, P1CountsTheProofThatReachesTheRelayFirst) {
