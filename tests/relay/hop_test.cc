@@ -283,10 +283,10 @@ TEST_F(HopTest, ReportsUnansweredMediaToAFormerAddressFor5S) {
 }
 
 TEST_F(HopTest, ALongTimeoutNeedsALongRoundTripAndTheSpeakersConsent) {
-  const auto measure_media_time = [&](Duration rtt, bool allows_long_timeout) {
+  const auto measure_media_time = [&](Duration stated_rtt, Duration rtt, bool allows_long_timeout) {
     now_ += 20s;
     links_[kWifi].address = links_[kWifi].address.with_port(links_[kWifi].address.get_port() + 1);
-    bob_.request.base_rtt = rtt;
+    bob_.request.base_rtt = stated_rtt;
     bind_link(kWifi);
     flow_.options.allows_long_timeout = allows_long_timeout;
     send_voice();
@@ -298,9 +298,13 @@ TEST_F(HopTest, ALongTimeoutNeedsALongRoundTripAndTheSpeakersConsent) {
     }
     return now_ - start_time;
   };
-  EXPECT_EQ(measure_media_time(200ms, true), 300ms);
-  EXPECT_EQ(measure_media_time(400ms, false), 300ms);
-  EXPECT_EQ(measure_media_time(400ms, true), 1100ms);
+  EXPECT_EQ(measure_media_time(200ms, 200ms, true), 300ms);
+  EXPECT_EQ(measure_media_time(400ms, 400ms, false), 300ms);
+  EXPECT_EQ(measure_media_time(400ms, 400ms, true), 1100ms);
+  // The lesser of `stated_rtt` and the relay's own sample counts.
+  EXPECT_EQ(measure_media_time(200ms, 400ms, true), 300ms);
+  EXPECT_EQ(measure_media_time(400ms, 200ms, true), 300ms);
+  EXPECT_EQ(measure_media_time(600ms, 400ms, true), 1100ms);
 }
 
 TEST_F(HopTest, APacketExpiresInTheSendQueueWithItsPermission) {
