@@ -22,15 +22,7 @@ def add_dispatcher(lab, fleet):
     return Application(phone)
 
 
-@pytest.mark.parametrize(
-    "file_count",
-    [
-        0,
-        pytest.param(
-            RECIPIENT_COUNT, marks=pytest.mark.xfail(reason="fix32-1", raises=AssertionError)
-        ),
-    ],
-)
+@pytest.mark.parametrize("file_count", [0, RECIPIENT_COUNT])
 def test_emergency_call_connects_after_a_brief_outage_of_the_callee(
     lab, fleet, tmp_path, file_count
 ):

@@ -22,10 +22,7 @@ def count_lost_frames(listener, speaker, start_time):
     return sequences[-1] - sequences[0] + 1 - len(sequences)
 
 
-@pytest.mark.parametrize(
-    "server_delay_ms",
-    [1, pytest.param(52, marks=pytest.mark.xfail(reason="fix32-2", raises=AssertionError))],
-)
+@pytest.mark.parametrize("server_delay_ms", [1, 52])
 def test_group_loses_no_frame_between_servers(lab, server_delay_ms):
     fleet = Fleet(lab, SERVER_COUNT)
     fleet.start_servers()
