@@ -18,7 +18,7 @@ PLAIN_RECORDS = {"ipv4only.arpa": [str(DISCOVERY_ADDRESS)]}
 DNS64_RECORDS = {"ipv4only.arpa": [str(NAT64_PREFIX[int(DISCOVERY_ADDRESS)])]}
 
 
-def measure_gap_ms(lab, fleet, wifi_records):
+def measure_gap_ms(lab, fleet, wifi_records, is_silent=False):
     """The resolver answers with `wifi_records` until Wi-Fi is down, and then as the carrier's."""
     start_nat64_gateway(lab, NAT64_PREFIX)
     name_server = NameServer(lab)
@@ -26,7 +26,7 @@ def measure_gap_ms(lab, fleet, wifi_records):
     alice = fleet.add_phone("alice", wifi=lab.add_wifi(), lte=lab.add_lte(ipv4=False, ipv6=True))
     call = alice.start_call(fleet.add_phone("bob", lte=lab.add_lte(Nat.SYMMETRIC)))
     time.sleep(10)
-    start_time = alice.wifi.set_down() - 0.2
+    start_time = (alice.wifi.fail() if is_silent else alice.wifi.set_down()) - 0.2
     name_server.serve(DNS64_RECORDS)
     call.wait_for_audio()
     gaps_ms = [stream.get_report(start_time).gap_ms for stream in call.streams]
@@ -34,9 +34,13 @@ def measure_gap_ms(lab, fleet, wifi_records):
     return max(gaps_ms)
 
 
-@pytest.mark.xfail(reason="core10-4", raises=AssertionError)
 def test_call_fails_over_to_nat64_whose_prefix_only_the_carrier_resolves(lab, fleet):
     assert measure_gap_ms(lab, fleet, PLAIN_RECORDS) <= MAX_GAP_MS
+
+
+@pytest.mark.xfail(reason="core10-4", raises=AssertionError)
+def test_call_fails_over_to_an_unknown_prefix_when_wifi_fails_silently(lab, fleet):
+    assert measure_gap_ms(lab, fleet, PLAIN_RECORDS, is_silent=True) <= MAX_GAP_MS
 
 
 def test_call_fails_over_to_nat64_whose_prefix_is_known(lab, fleet):
