@@ -89,6 +89,16 @@ TEST_F(SilentListenerTest, TotalLossDuringATalkspurtIsReported) {
   EXPECT_THAT(list_on_time_ratios(), testing::ElementsAre(0));
 }
 
+TEST_F(SilentListenerTest, TotalLossBesideAnOlderSilentCallIsReported) {
+  network.connect(alice, bob);
+  const CallId call = network.connect(alice, bob);
+  network.run_for(3s);
+  drop_datagrams(has_media);
+  network.talk(alice, call, 50);
+  network.run_for(1700ms);
+  EXPECT_THAT(list_on_time_ratios(), testing::ElementsAre(0));
+}
+
 TEST_F(SilentListenerTest, LostReceptionReportIsNoLossOfFrames) {
   const CallId call = network.connect(alice, bob);
   network.talk(alice, call, 40);

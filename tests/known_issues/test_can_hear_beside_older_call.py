@@ -16,10 +16,7 @@ MTU = 576
 TALK_DURATION_S = 8
 
 
-@pytest.mark.parametrize(
-    "has_older_call",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="fix32-3", raises=AssertionError))],
-)
+@pytest.mark.parametrize("has_older_call", [False, True])
 def test_listener_without_any_frame_cannot_hear(lab, fleet, has_older_call):
     speaker, listener, other_listener = start_applications(
         [

@@ -143,7 +143,10 @@ void Channel::Implementation::fill_field(DueField field, const call_core::PathSn
                                          RealtimePayload& payload, TimePoint now) {
   switch (field) {
     case DueField::kFeedback:
-      return receiver_.attach_feedback(payload, now);
+      receiver_.attach_feedback(payload, now);
+      // A feedback has one reception report, so that of another call may be due already.
+      if (receiver_.get_next_timeout() <= now) owner_.request_advance();
+      return;
     case DueField::kAcknowledgement:
       payload.acknowledgement = state_.make_acknowledgement();
       return;
