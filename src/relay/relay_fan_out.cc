@@ -51,7 +51,7 @@ void RelayServer::copy_to_flows(const FanOutRequest& request, const SymmetricKey
   for (auto [server, flow, packet] : entries) {
     DatagramBuffer packet_buffer;
     ByteWriter packet_writer(packet_buffer);
-    encode_shared_packet(packet, packet_writer);
+    if (!request.body.empty()) encode_shared_packet(packet, packet_writer);
     flow.packet = packet_writer.get_written();
     // This relay's own report goes to the source of the request.
     if (server == server_id_) flow.report_binding.reset();

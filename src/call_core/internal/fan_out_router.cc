@@ -9,8 +9,11 @@
 namespace roamlink::call_core {
 namespace {
 
-// A route is avoided for this long after a timeout, and its least RTT lasts as long.
+// A timeout counts against a copying relay for this long, and a route's least RTT lasts as long.
 constexpr Duration kRouteMemory = 10s;
+// A failed hop that no listener needs is forgotten after this long. It outlasts a speaker's pauses.
+constexpr Duration kDoubtMemory = 5min;
+constexpr Duration kHopProbeInterval = 1s;
 // Assumed of a hop between servers until a report has crossed it.
 constexpr Duration kUnmeasuredHopDelay = 25ms;
 // Assumed of the requests until a probe has followed them: 400 bytes at 128 kbit/s.
@@ -30,6 +33,9 @@ constexpr int kCopyingRelayWeight = 4;
 }  // namespace
 
 FanOutRouter::~FanOutRouter() {
+  for (const auto& [route, state] : routes_) {
+    if (state.probe_flow) links_.close_hop(state.probe_flow->get_hop());
+  }
   for (const auto& [relay, home] : homes_) {
     links_.close_hop(home.flow.get_hop());
     if (home.trailing_flow) links_.close_hop(home.trailing_flow->get_hop());
@@ -63,22 +69,39 @@ void FanOutRouter::update_copying_relay(TimePoint now) {
                        : std::optional(std::ranges::min(bindings, {}, get_rank).server);
 }
 
-bool FanOutRouter::avoids_hop(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
-                              TimePoint now) const {
-  if (route.first_relay == route.listener_relay || path.queue_delay > kMaxHarmlessQueueDelay)
-    return false;
-  const auto has_failed = [now](const auto& entry) {
-    return entry.first.first_relay != entry.first.listener_relay &&
-           now - entry.second.timeout_time < kRouteMemory;
-  };
-  // The first failure is blamed on the copying relay, which another home then replaces.
+bool FanOutRouter::is_hop_in_doubt(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
+                                   TimePoint now) const {
+  TimePoint failure_time = kDistantPast;
+  std::optional<ServerId> unreachable_relay;
+  bool has_partition = false;  // Probes have failed to reach two relays.
+  for (const auto& [other, state] : routes_) {
+    if (other.first_relay == other.listener_relay || state.timeout_time == kDistantPast ||
+        now - state.doubt_time > kDoubtMemory) {
+      continue;
+    }
+    if (other == route) return true;
+    failure_time = std::max(failure_time, state.timeout_time);
+    if (!state.probe_flow || state.probe_flow->get_unanswered_time() > now - kHopProbeInterval)
+      continue;
+    has_partition |= unreachable_relay.value_or(other.listener_relay) != other.listener_relay;
+    unreachable_relay = other.listener_relay;
+  }
   const auto entry = routes_.find(route);
-  if ((entry != routes_.end() && has_failed(*entry)) ||
-      count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1)
-    return true;
+  const TimePoint echo_time = entry == routes_.end() ? kDistantPast : entry->second.echo_time;
+  if (echo_time >= failure_time) return false;
+  // The first failure is blamed on the copying relay, which another home then replaces.
+  if (count_failures(&FanOutRoute::listener_relay, route.listener_relay, now) > 1) return true;
   if (is_link_thin()) return false;
-  // A partition cuts many hops, and finding each would cost a timeout.
-  if (!needs.has_many_listeners && std::ranges::any_of(routes_, has_failed)) return true;
+  // A partition cuts many hops, and finding each would cost a timeout. A request for each of many
+  // listeners' relays may cause a queue, so that needs more evidence.
+  return !needs.has_many_listeners ||
+         (now - echo_time > kRouteMemory && (has_partition || !path.is_contended));
+}
+
+bool FanOutRouter::is_hop_slow(FanOutRoute route, const PathSnapshot& path,
+                               const Needs& needs) const {
+  if (is_link_thin()) return false;
+  const auto entry = routes_.find(route);
   // A request per relay may cause a queue on a contended link, so it needs more than a guess.
   if (path.is_contended && (entry == routes_.end() || !entry->second.min_rtt.value)) return false;
   const Duration hop_delay =
@@ -90,9 +113,14 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs&
                                           TimePoint now) {
   update_copying_relay(now);
   const ServerId listener_relay = std::get<ServerId>(path.far_end);
-  return copying_relay_ && !avoids_hop({*copying_relay_, listener_relay}, path, needs, now)
-             ? *copying_relay_
-             : listener_relay;
+  const FanOutRoute route{copying_relay_.value_or(listener_relay), listener_relay};
+  if (route.first_relay == listener_relay || path.queue_delay > kMaxHarmlessQueueDelay)
+    return route.first_relay;
+  if (is_hop_in_doubt(route, path, needs, now)) {
+    routes_[route].doubt_time = now;
+    return listener_relay;
+  }
+  return is_hop_slow(route, path, needs) ? listener_relay : route.first_relay;
 }
 
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {
@@ -150,8 +178,29 @@ void FanOutRouter::record_report(FanOutRoute route, TimePoint send_time, TimePoi
 }
 
 void FanOutRouter::record_timeout(FanOutRoute route, TimePoint now) {
-  routes_[route].timeout_time = now;
+  RouteState& state = routes_[route];
+  state.timeout_time = state.doubt_time = now;
   selection_time_ = kDistantPast;
+}
+
+std::vector<std::pair<FanOutRoute, HopId>> FanOutRouter::poll_hop_probes(TimePoint now) {
+  std::vector<std::pair<FanOutRoute, HopId>> probes;
+  for (auto& [route, state] : routes_) {
+    const bool is_in_doubt = state.timeout_time != kDistantPast || state.doubt_time == now;
+    if (route.first_relay == route.listener_relay || !is_in_doubt ||
+        now - state.doubt_time > kDoubtMemory || now - state.probe_time < kHopProbeInterval) {
+      continue;
+    }
+    if (!state.probe_flow) {
+      const std::optional<HopId> hop = links_.open_hop(link_, route.first_relay, *this);
+      if (!hop) continue;
+      state.probe_flow.emplace(*hop);
+    }
+    state.probe_time = now;
+    state.probe_flow->record_packet({.requests_report = true}, now);
+    probes.emplace_back(route, state.probe_flow->get_hop());
+  }
+  return probes;
 }
 
 void FanOutRouter::send_leading_probe(bool is_primary, TimePoint now) {
@@ -216,6 +265,11 @@ void FanOutRouter::send_probe(ServerId relay, RelayFlow& flow, TimePoint now) {
 
 void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
   const TimePoint arrival_time = context_.input_clock.get_arrival_time(now);
+  for (auto& [route, state] : routes_) {
+    if (!state.probe_flow || state.probe_flow->get_hop() != report.hop) continue;
+    if (const std::optional<RelayFlow::Answer> answer = state.probe_flow->handle_report(report, now))
+      record_report(route, answer->send_time, now);
+  }
   for (auto& [relay, home] : homes_) {
     const bool is_trailing = home.trailing_flow && home.trailing_flow->get_hop() == report.hop;
     if (!is_trailing && home.flow.get_hop() != report.hop) continue;

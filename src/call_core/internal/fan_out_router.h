@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "call_core/core_context.h"
 #include "call_core/internal/hop_table.h"
@@ -52,6 +54,9 @@ class FanOutRouter final : public FlowObserver {
   void record_report(FanOutRoute route, TimePoint send_time, TimePoint now);
   void record_timeout(FanOutRoute route, TimePoint now);
 
+  /// Returns the hops between servers that need a probe now, each with the id of its flow. A hop in
+  /// doubt carries frames again only after a probe has crossed it.
+  [[nodiscard]] std::vector<std::pair<FanOutRoute, HopId>> poll_hop_probes(TimePoint now);
   /// Probes one home, if a probe is due. `is_primary` is false if the link carries only copies.
   /// Call it before the requests of a flush, so that the time for which they occupy the link is no
   /// queue.
@@ -72,6 +77,9 @@ class FanOutRouter final : public FlowObserver {
     RecentMinimum min_rtt;
     TimePoint echo_time = kDistantPast;     ///< The send time of the newest answered packet.
     TimePoint timeout_time = kDistantPast;  ///< Of the last timeout that no report has followed.
+    TimePoint doubt_time = kDistantPast;    ///< When it last timed out, or was avoided as in doubt.
+    TimePoint probe_time = kDistantPast;
+    std::optional<RelayFlow> probe_flow;
   };
   struct Home {
     RelayFlow flow;
@@ -91,8 +99,10 @@ class FanOutRouter final : public FlowObserver {
   [[nodiscard]] std::size_t count_failures(ServerId FanOutRoute::*end, ServerId relay,
                                            TimePoint now) const;
   [[nodiscard]] bool is_probe_overdue(ServerId relay, TimePoint now) const;
-  [[nodiscard]] bool avoids_hop(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
-                                TimePoint now) const;
+  [[nodiscard]] bool is_hop_in_doubt(FanOutRoute route, const PathSnapshot& path,
+ const Needs& needs, TimePoint now) const;
+  [[nodiscard]] bool is_hop_slow(FanOutRoute route, const PathSnapshot& path,
+                                 const Needs& needs) const;
 
   const CoreContext& context_;
   LinkTable& links_;

@@ -71,7 +71,8 @@ FanOutRouter& GroupSender::get_router(LinkId link) {
 
 void GroupSender::add_packet(LongFlowPacket flow, FanOutRoute route, bool is_primary,
                              TimePoint now) {
-  const SharedPacket packet = decode_shared_packet(flow.packet).value();
+  const SharedPacket packet =
+      flow.packet.empty() ? SharedPacket{} : decode_shared_packet(flow.packet).value();
   flow.set_wide_time(make_wide_hop_time(now));
   flow.report_binding = make_binding_id(context_.own_id, flow.sender_link);
   std::array<std::uint8_t, kMaxEntrySize> buffer{};
@@ -107,6 +108,17 @@ void GroupSender::remove_link(LinkId link) {
 }
 
 void GroupSender::flush_packets(TimePoint now) {
+  for (auto& [link, router] : routers_) {
+    if (std::ranges::count(requests_, link, &Request::link) == 0) continue;
+    for (const auto& [route, hop] : router.poll_hop_probes(now)) {
+      add_packet({.listener = context_.own_id,
+                  .hop = hop,
+                  .fields = {.requests_report = true},
+                  .traffic_class = TrafficClass::kCheck,
+                  .sender_link = link},
+                 route, /*is_primary=*/false, now);
+    }
+  }
   std::ranges::stable_partition(requests_, &Request::has_primary);
   for (const Request& request : requests_)
     get_router(request.link).send_leading_probe(request.has_primary, now);
