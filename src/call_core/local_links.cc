@@ -126,6 +126,13 @@ void LocalLinks::record_reception(LinkId id, TimePoint now) {
   implementation_->record_reception(id, now);
 }
 
+void LocalLinks::prepare_relays(DeviceId peer, TimePoint now) {
+  for (const ServerId relay :
+       implementation_->context.directory.get_pool_map().get_home_servers(peer)) {
+    implementation_->get_leases().record_need(relay, call_core::FirstHopLeases::Need::kPrimary, now);
+  }
+}
+
 void LocalLinks::handle_reachability_change() { implementation_->candidates.mark_stale(); }
 
 void LocalLinks::set_connection_count(std::size_t connection_count, TimePoint now) {

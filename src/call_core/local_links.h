@@ -98,6 +98,8 @@ class LocalLinks {
   /// Records that an authenticated datagram of a peer or a server arrived.
   /// Precondition: the link exists.
   void record_reception(LinkId id, TimePoint now);
+  /// Obtains leases at the homes of `peer`, so that media can follow its handshake at once.
+  void prepare_relays(DeviceId peer, TimePoint now);
   /// Notes that `DirectoryClient::get_reachability` has changed for some link.
   void handle_reachability_change();
   void set_connection_count(std::size_t connection_count, TimePoint now);

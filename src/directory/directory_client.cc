@@ -318,6 +318,10 @@ std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
   return implementation_->relays_.find_relay_address(link, server);
 }
 
+TimePoint DirectoryClient::get_proof_time(ServerId server) const {
+  return implementation_->relays_.get_proof_time(server);
+}
+
 const SymmetricKey* DirectoryClient::find_hop_key(ServerId server) const {
   return implementation_->relays_.find_hop_key(server);
 }

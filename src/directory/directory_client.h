@@ -188,6 +188,9 @@ class DirectoryClient {
   [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
   /// Returns the address at which `link` reaches the relay `server`.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  /// Returns the send time of the last proof that the home relay `server` has accepted, or
+  /// `kDistantPast`.
+  [[nodiscard]] TimePoint get_proof_time(ServerId server) const;
   /// Returns the key of the trailers of the home relay `server`, or null if it has no route table.
   [[nodiscard]] const SymmetricKey* find_hop_key(ServerId server) const;
   /// Sends `report`, about the binding of `link` at `server`, over `sending_link`. Sets its

@@ -62,6 +62,10 @@ class RelayClient {
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  [[nodiscard]] TimePoint get_proof_time(ServerId server) {
+    const HomeRelay* relay = pool_.find_relay(server);
+    return relay != nullptr ? relay->epoch_time : kDistantPast;
+  }
   [[nodiscard]] const SymmetricKey* find_hop_key(ServerId server);
   void send_link_report(LinkId link, LinkId sending_link, ServerId server, LinkReport report);
 

@@ -113,6 +113,7 @@ std::size_t HandshakeInitiator::send_initiation(TimePoint now) {
   // A retry may make a single attempt, which must not always take the same home.
   const bool is_random = demand_ == Demand::kRetry && !live_relay_;
   const std::size_t first_index = is_random ? to_underlying(local_id_) : first_home_index_;
+  if (demand_ <= Demand::kCall) context_.links.prepare_relays(peer_, now);
   std::size_t max_count = 0;
   for (const LocalLink* link : context_.links.get_links()) {
     if (is_gateway_link(link->get_id()) && !should_use_gateways()) continue;

@@ -119,6 +119,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
   half_open_entries_[local_id] = &entry;
   // The initiator's first frames follow the response at once.
   context_.directory.add_route(local_id, entry.handshake->route_secret, now);
+  context_.links.prepare_relays(entry.peer, now);
   return &entry;
 }
 

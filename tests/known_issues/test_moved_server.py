@@ -79,9 +79,7 @@ def test_former_address_of_a_server_gets_no_media(lab, listener_count):
     assert list_media_times_s(new_owner, start_time) == []
 
 
-@pytest.mark.parametrize(
-    "has_resolved_name", [True, pytest.param(False, marks=pytest.mark.xfail(reason="ops10-7"))]
-)
+@pytest.mark.parametrize("has_resolved_name", [True, False])
 def test_failover_sends_no_media_to_the_former_address(lab, has_resolved_name):
     name_server = NameServer(lab)
     fleet = start_distant_fleet(lab, name_server, delay_ms=15)

@@ -59,13 +59,11 @@ def start_relayed_call(lab, fleet):
     return next(each for each in fleet.servers if path["remote"].startswith(f"{each.wired.ipv4}:"))
 
 
-@pytest.mark.xfail(reason="core10-2", raises=AssertionError)
 def test_media_to_the_former_address_of_a_gateway_stops(lab, fleet):
     _, (gateway,) = start_call_through_gateways(lab, fleet, gateway_count=1)
     assert measure_stray_duration_ms(lab, gateway.mesh) <= MAX_STRAY_DURATION_MS
 
 
-@pytest.mark.xfail(reason="core10-2", raises=AssertionError)
 def test_media_to_the_former_address_of_the_only_server_stops(lab):
     fleet = Fleet(lab, server_count=1)
     fleet.start_servers()

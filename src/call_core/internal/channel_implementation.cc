@@ -350,6 +350,7 @@ bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
     if (const auto primary = sender_.find_primary(now)) builder_.send_call_list(*primary, now);
     must_announce_calls_ = false;
   }
+  builder_.release_unleased_frames(clock_.get_clock().get_peer_margin(), now);
   sender_.send_frames(ignores_packing, now);
   if (is_reviewed) mark_due_checks(now);
   is_review_due_ = false;

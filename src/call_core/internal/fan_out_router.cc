@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "call_core/internal/link_table.h"
-#include "crypto/hop_authentication.h"
 
 namespace roamlink::call_core {
 namespace {
@@ -227,7 +226,7 @@ void FanOutRouter::send_leading_probe(bool is_primary, TimePoint now) {
     home = homes_.emplace(relay, Home{RelayFlow(*hop)}).first;
   }
   home->second.probe_time = now;
-  send_probe(relay, home->second.flow, now);
+  links_.send_probe(link_, relay, home->second.flow, now);
 }
 
 void FanOutRouter::send_trailing_probe(TimePoint now) {
@@ -242,25 +241,7 @@ void FanOutRouter::send_trailing_probe(TimePoint now) {
     state.trailing_flow.emplace(*hop);
   }
   pair_ = {.send_time = now};
-  send_probe(relay, *state.trailing_flow, now);
-}
-
-void FanOutRouter::send_probe(ServerId relay, RelayFlow& flow, TimePoint now) {
-  DirectoryClient& directory = context_.directory;
-  const std::optional<SocketAddress> address = directory.find_relay_address(link_, relay);
-  const SymmetricKey* key = directory.find_forwarding_key();
-  if (!address || key == nullptr) return;
-  DatagramBuffer buffer;
-  const ByteView probe = seal_long_flow_packet({.listener = context_.own_id,
-                                                .sender_serial = directory.get_serial(),
-                                                .hop = flow.get_hop(),
-                                                .fields = {.requests_report = true},
-                                                .traffic_class = TrafficClass::kCheck,
-                                                .sender_link = link_},
-                                               *key, buffer, now);
-  links_.get_egress(link_).send_datagram({{link_, *address}, TrafficClass::kCheck, probe},
-                                         Priority::kVoice, now);
-  flow.record_packet({.requests_report = true}, now);
+  links_.send_probe(link_, relay, *state.trailing_flow, now);
 }
 
 void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
@@ -276,6 +257,7 @@ void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
     const std::optional<RelayFlow::Answer> answer =
         (is_trailing ? *home.trailing_flow : home.flow).handle_report(report, now);
     if (!answer) continue;
+    links_.get_leases().record_answer(link_, relay, answer->send_time, now);
     if (answer->send_time == pair_.send_time) {
       if (!is_trailing) pair_.leading_report_time = arrival_time;
       if (is_trailing && pair_.leading_report_time) {

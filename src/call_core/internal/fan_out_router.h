@@ -91,7 +91,6 @@ class FanOutRouter final : public FlowObserver {
     std::optional<TimePoint> leading_report_time{};
   };
 
-  void send_probe(ServerId relay, RelayFlow& flow, TimePoint now);
   /// Returns the least RTT of the reports of `route`, or an upper estimate before the first.
   [[nodiscard]] Duration get_base_rtt(FanOutRoute route) const;
   void update_copying_relay(TimePoint now);

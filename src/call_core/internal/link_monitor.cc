@@ -52,7 +52,6 @@ constexpr Duration kForwardingMemory = 2s;
 
 // The costs of a link, besides its delay.
 constexpr Duration kCellularCost = 5ms;
-constexpr Duration kMeteredCost = 30ms;
 constexpr Duration kShortageCost = 40ms;
 // A link that loses 10% costs as much as a shortage.
 constexpr Duration kFullLossCost = 400ms;

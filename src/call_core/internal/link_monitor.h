@@ -14,6 +14,8 @@ namespace roamlink::call_core {
 /// The values are the ranks of a bind request.
 enum class LinkRole : std::uint8_t { kPreferred, kStandby, kOther, kLastResort };
 
+/// The part of a link's cost that is due to `LinkConfig::is_metered`.
+inline constexpr Duration kMeteredCost = 30ms;
 /// Above this backlog, a link takes no copies, and its optional proofs are rationed.
 inline constexpr Duration kMaxHarmlessBacklog = 20ms;
 

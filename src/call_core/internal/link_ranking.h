@@ -14,6 +14,8 @@ struct RankedLink {
   bool is_dependent = false;
   bool is_metered = false;
   bool has_late_frames = false;  ///< The device has recently received late frames.
+  /// It has, or its preferred link has recently had a downlink too slow or too thin for voice.
+  bool needs_speed = false;
 };
 
 /// Sorts `links` from the best to the worst, and sets the `role` and `takes_copies` of their

@@ -84,6 +84,7 @@ void LinkTable::update_link(LinkId id, const LinkConfig& config, TimePoint now) 
 void LinkTable::remove_link(LinkId id, TimePoint now) {
   if (!find_link(id)->monitor.get_health().has_failed()) handle_link_failure(*find_link(id), now);
   groups_.remove_link(id);
+  leases_.remove_link(id);
   std::erase(links_, find_link(id));
   std::erase(local_links_, find_link(id));
   slots_.at(to_underlying(id)).reset();
@@ -148,6 +149,11 @@ void LinkTable::update_ranking(TimePoint now) {
   }
   rank_links(ranking, incumbent_);
 
+  if (!ranking.empty() && ranking.front().snapshot.state == LinkState::kUp &&
+      (snapshots_.empty() || snapshots_.front().state != LinkState::kUp ||
+       snapshots_.front().id != ranking.front().snapshot.id)) {
+    leases_.restart_backoff(now);
+  }
   snapshots_.clear();
   snapshot_expiry_time_ = kNever;
   Selection selection;
@@ -262,6 +268,25 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   }
 }
 
+void LinkTable::send_probe(LinkId link, ServerId relay, RelayFlow& flow, TimePoint now) {
+  leases_.record_request(link, relay, now);
+  DirectoryClient& directory = context_.directory;
+  const std::optional<SocketAddress> address = directory.find_relay_address(link, relay);
+  const SymmetricKey* key = directory.find_forwarding_key();
+  if (!address || key == nullptr) return;
+  DatagramBuffer buffer;
+  const ByteView probe = seal_long_flow_packet({.listener = context_.own_id,
+                                                .sender_serial = directory.get_serial(),
+                                                .hop = flow.get_hop(),
+                                                .fields = {.requests_report = true},
+                                                .traffic_class = TrafficClass::kCheck,
+                                                .sender_link = link},
+                                               *key, buffer, now);
+  get_egress(link).send_datagram({{link, *address}, TrafficClass::kCheck, probe}, Priority::kVoice,
+                                 now);
+  flow.record_packet({.requests_report = true}, now);
+}
+
 void LinkTable::verify_mappings(TimePoint now) {
   for (MonitoredLink* link : links_) link->monitor.verify_mapping(now);
 }
@@ -354,6 +379,7 @@ Duration LinkTable::get_answer_delay(LinkId link) const {
 
 void LinkTable::flush_packets(TimePoint now) {
   groups_.flush_packets(now);
+  leases_.flush_packets(now);
   for (const LinkSnapshot& snapshot : snapshots_) {
     LinkEgress& egress = get_egress(snapshot.id);
     egress.pause_upkeep(context_.input_clock.get_backlog_end_time());
@@ -362,7 +388,7 @@ void LinkTable::flush_packets(TimePoint now) {
 }
 
 TimePoint LinkTable::get_next_timeout() const {
-  TimePoint timeout = std::min(snapshot_expiry_time_, groups_.get_next_timeout());
+  TimePoint timeout = std::min({snapshot_expiry_time_, groups_.get_next_timeout(), leases_.get_next_timeout()});
   for (const MonitoredLink* link : links_) {
     timeout = std::min({timeout, link->monitor.get_next_timeout(), link->egress.get_next_timeout(),
                         holds_reports(*link) ? kNever : link->monitor.get_report_time()});

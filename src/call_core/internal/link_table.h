@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "call_core/internal/file_path_counter.h"
+#include "call_core/internal/first_hop_leases.h"
 #include "call_core/internal/group_sender.h"
 #include "call_core/internal/hop_table.h"
 #include "call_core/internal/link_egress.h"
@@ -84,6 +85,9 @@ class LinkTable {
   }
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
   [[nodiscard]] GroupSender& get_group_sender() { return groups_; }
+  [[nodiscard]] FirstHopLeases& get_leases() { return leases_; }
+  /// Requests a flow report from `relay` on behalf of no connection. Precondition: the link exists.
+  void send_probe(LinkId link, ServerId relay, RelayFlow& flow, TimePoint now);
   /// Has each link's bindings checked, because a peer that should be heard is not. Rate-limited.
   void verify_mappings(TimePoint now);
   /// Returns whether each link is down, or has returned after `time`.
@@ -174,6 +178,7 @@ class LinkTable {
   HopTable hops_;
   RelayFailures failures_;
   GroupSender groups_{context_, *this};
+  FirstHopLeases leases_{context_, *this};
   std::size_t connection_count_ = 0;
   Crowd crowd_;
   TimePoint crowd_time_ = kDistantPast;  ///< When the link of `crowd_` failed.
@@ -182,6 +187,7 @@ class LinkTable {
   TimePoint failover_time_ = kDistantPast;
   TimePoint search_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;
+  TimePoint slow_downlink_time_ = kDistantPast;  ///< Of the preferred link.
   TimePoint discontinuity_time_ = kDistantPast;  ///< Of the local clock, as last applied.
   TimePoint snapshot_expiry_time_ = kNever;
 };

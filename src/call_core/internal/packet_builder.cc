@@ -296,6 +296,14 @@ std::optional<Transmit> PacketBuilder::build_media_packet(const PathSnapshot& pa
 
 bool PacketBuilder::send_media(const PathSnapshot& path, const Media& media, TimePoint now) {
   if (media.packet.empty()) return false;
+  if (const auto* relay = std::get_if<ServerId>(&path.far_end);
+      relay != nullptr && !links_.get_leases().allows_media(path.link, *relay, now)) {
+    const bool is_primary = media.priority <= Priority::kVoice;
+    if (is_primary) unleased_path_ = path.id;
+    // A probe replaces the packet, so the path's state follows as with media.
+    if (media.fields.requests_report || (is_primary && !path.is_congested)) mark_probe(path.id, now, Priority::kVoice);
+    return false;
+  }
   DatagramBuffer buffer;
   const std::optional<Transmit> transmit = build_media_packet(path, media, buffer, now);
   if (transmit) links_.get_egress(path.link).send_datagram(*transmit, media.priority, now);
@@ -442,6 +450,8 @@ bool PacketBuilder::send_shared_packet(const PathSnapshot& path, const Media& me
   GroupSender& group = links_.get_group_sender();
   const ServerId first_relay = group.get_router(path.link).select_first_relay(
       path, {call.entry.options.deadline, call.member->has_many_listeners()}, now);
+  if (!links_.get_leases().allows_media(path.link, first_relay, now))
+    return send_media(path, media, now);
   const std::optional<FlowHeader> header =
       paths_.prepare_flow(path.id, media.options, now, first_relay);
   if (!header) return false;
@@ -485,6 +495,17 @@ void PacketBuilder::retransmit_frames(PathId path, Duration delay, TimePoint now
     if (snapshot && now + delay <= packet.deadline)
       send_voice_packet(packet, *snapshot, /*primary=*/nullptr, now);
   }
+}
+
+void PacketBuilder::release_unleased_frames(Duration margin, TimePoint now) {
+  const std::optional<PathSnapshot> path =
+      unleased_path_ ? paths_.find_snapshot(*unleased_path_, now) : std::nullopt;
+  if (path && !voice_packets_.empty() &&
+      !links_.get_leases().allows_media(path->link, std::get<ServerId>(path->far_end), now)) {
+    return;
+  }
+  unleased_path_.reset();
+  if (path) retransmit_frames(path->id, path->base_delay + path->queue_delay + margin, now);
 }
 
 void PacketBuilder::drop_expired_packets(TimePoint now) {

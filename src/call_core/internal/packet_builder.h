@@ -78,6 +78,9 @@ class PacketBuilder final : public PacketSource {
   /// Sends the kept packets that can arrive within `delay`, unless they were sent on `path`. Their
   /// frames must still be in `Sessions::frames`.
   void retransmit_frames(PathId path, Duration delay, TimePoint now);
+  /// Sends the frames that their relay had no lease for, if it has one now and they can arrive
+  /// `margin` before their deadline.
+  void release_unleased_frames(Duration margin, TimePoint now);
   void drop_expired_packets(TimePoint now);
   void set_allows_frame_packets(bool is_allowed) { allows_frame_packets_ = is_allowed; }
 
@@ -181,6 +184,7 @@ class PacketBuilder final : public PacketSource {
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
   std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
+  std::optional<PathId> unleased_path_;  ///< Of the last of them that waited for a lease.
   bool allows_frame_packets_ = false;
 };
 

@@ -93,6 +93,10 @@ struct Path {
 
   [[nodiscard]] bool is_relayed() const { return kind == PathKind::kRelayed; }
   [[nodiscard]] ServerId get_relay() const { return std::get<ServerId>(far_end); }
+  /// Returns the relay that gets the packet which is being sent. Precondition: it has `traffic`.
+  [[nodiscard]] ServerId get_first_relay() const {
+    return traffic->next_packet.fan_out_relay.value_or(get_relay());
+  }
   [[nodiscard]] const SocketAddress& get_address() const {
     return std::get<SocketAddress>(far_end);
   }

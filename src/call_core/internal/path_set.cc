@@ -192,6 +192,8 @@ void PathSet::handle_flow_report(const FlowReport& report, TimePoint now) {
   RelayFlow& flow = *path->traffic->flow;
   const std::optional<RelayFlow::Answer> answer = flow.handle_report(report, now);
   if (!answer) return;
+  links_.get_leases().record_answer(path->link, answer->fan_out_relay.value_or(path->get_relay()),
+                                    answer->send_time, now);
   if (answer->fan_out_relay) {
     links_.get_group_sender()
         .get_router(path->link)
@@ -394,7 +396,11 @@ bool PathSet::may_send_media(PathId id, TimePoint now) const {
 bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   const Path* path = table_.find_path(id);
   if (path == nullptr) return false;
-  if (!path->traffic) return true;
+  if (!path->traffic ||
+      (path->is_relayed() &&
+       links_.get_leases().needs_report(path->link, path->get_first_relay(), now))) {
+    return true;
+  }
   Duration interval = kMaxRequestInterval;
   // A relay that cannot deliver resumes by itself, so frequent reports would not shorten the gap.
   const bool is_answered = path->is_relayed() && path->answer_time >= path->suspect_time;
@@ -482,6 +488,7 @@ void PathSet::record_media(Path& path, bool is_voice, TimePoint now) {
     if (!other.is_relayed() && !has_other_link) other.unanswered.record_media(now, extension);
   }
   if (path.is_relayed()) {
+    links_.get_leases().record_media(path.link, path.get_first_relay(), extension, now);
     // The relay selects the links, so the media may have gone to any of them.
     const Duration relay_delay = metrics_.get_relay_delay(path);
     // Only the relays know a longer limit, and apply it to the age in a handover.
@@ -516,6 +523,7 @@ void PathSet::record_packet(PathId id, std::optional<std::uint64_t> realtime_num
   traffic.request_time = now;
   if (path->is_relayed()) {
     path->check_time = links_.find_link(path->link)->request_time = now;
+    links_.get_leases().record_request(path->link, path->get_first_relay(), now);
     if (path->state == PathState::kUnvalidated) path->state = PathState::kValidating;
     checks_.record_check(id, /*is_probe=*/true, now);
   } else if (realtime_number) {
@@ -594,6 +602,19 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
   return timeout;
 }
 
+void PathSet::request_leases(TimePoint now) {
+  using enum FirstHopLeases::Need;
+  if (demand_.activity == Activity::kIdle || links_.get_snapshots().empty()) return;
+  const Path* best = demand_.has_media()
+                         ? nullptr
+                         : metrics_.find_relayed_path(links_.get_snapshots().front().id, now);
+  for (const Path& path : table_.get_paths()) {
+    if (!path.is_relayed()) continue;
+    const bool is_primary = demand_.has_media() || &path == best || path.id == demand_.primary;
+    links_.get_leases().record_need(path.get_relay(), is_primary ? kPrimary : kSpare, now);
+  }
+}
+
 void PathSet::advance(TimePoint now) {
   const TimePoint input_time = context_.input_clock.get_time(now);
   timeout_ = kNever;
@@ -607,6 +628,7 @@ void PathSet::advance(TimePoint now) {
   // media that some answer has followed expires.
   ledger_.remove_expired_records(std::min(now, answer_time_ + kLeaseDuration));
   challenges_.remove_expired_challenges(now);
+  request_leases(now);
   checks_.plan_checks(now);
   timeout_ = std::min(timeout_, checks_.get_next_timeout());
 }

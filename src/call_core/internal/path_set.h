@@ -146,6 +146,8 @@ class PathSet final : public FlowObserver {
   }
 
  private:
+  /// A talkspurt starts on one relay, and the leases of the others arrive before it can fail over.
+  void request_leases(TimePoint now);
   void handle_response(const ChallengeResponse& response, std::uint32_t timestamp, TimePoint now);
   void handle_feedback(const RealtimePayload& payload, std::optional<PathId> arrival_path,
                        TimePoint now);
