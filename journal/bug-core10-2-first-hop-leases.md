@@ -35,3 +35,6 @@ A transfer over an RTT of 3.2 s used 3% of its link, until several probes could 
 Seed 2 varies this much with any change, so its gain is chance.
 
 A lease names a server and not an address, so an answer in one address family also counts for the other.
+
+On an uplink of 52 kbit/s, the probe for the last media fell into the pauses in which the queue drains. The on-time ratio of
+`ThinLinkTest.EmergencyCallDrainsItsOwnQueue` was 0.256 over 30 seeds, against 0.264 before. That probe now waits 160 ms on a congested uplink: 0.264.

@@ -139,8 +139,14 @@ bool FirstHopLeases::await_time(TimePoint time, TimePoint now) {
 }
 
 void FirstHopLeases::settle_media(const Lease& lease, TimePoint now) {
-  if (links_.find_link(lease.link) != nullptr && await_time(lease.get_settlement_time(), now))
+  const LinkSnapshot* link = links_.find_snapshot(lease.link);
+  if (link == nullptr || lease.get_settlement_time() == kNever) return;
+  // Behind a queue, frames pause to drain it, and the next packet takes the request.
+  const Duration pause = link->uplink.is_congested ? kMaxRequestInterval : Duration{};
+  if (await_time(std::max(lease.get_settlement_time(), lease.unanswered.get_last_time() + pause),
+                 now)) {
     send_probe(lease.link, lease.relay, now);
+  }
 }
 
 void FirstHopLeases::renew_lease(Lease& lease, TimePoint now) {
