@@ -129,7 +129,8 @@ void LocalLinks::record_reception(LinkId id, TimePoint now) {
 void LocalLinks::prepare_relays(DeviceId peer, TimePoint now) {
   for (const ServerId relay :
        implementation_->context.directory.get_pool_map().get_home_servers(peer)) {
-    implementation_->get_leases().record_need(relay, call_core::FirstHopLeases::Need::kPrimary, now);
+    implementation_->get_leases().record_need(relay, call_core::FirstHopLeases::Need::kPrimary,
+                                              now);
   }
 }
 

@@ -55,14 +55,12 @@ std::vector<FanOutFlow> decode_fan_out_flows(const FanOutRequest& request) {
       packet = {reader.read_bytes(get_packet_header_size(PacketSpace::kRealtime)), request.body,
                 reader.read_bytes((flags & kFieldsSizeMask) + kSharedTagSize)};
     }
-    const bool is_valid = request.body.empty()
-                              ? reader.is_valid() && (flags & kFieldsSizeMask) == 0
-                              : is_valid_shared_packet(packet);
+    const bool is_valid = request.body.empty() ? reader.is_valid() && (flags & kFieldsSizeMask) == 0
+                                               : is_valid_shared_packet(packet);
     const bool is_repeated = std::ranges::any_of(entries, [&](const FanOutFlow& other) {
       return other.server == server && other.flow.listener == flow.listener;
     });
-    if (!is_valid || is_repeated || entries.size() == kMaxFanOutEntryCount)
-      return {};
+    if (!is_valid || is_repeated || entries.size() == kMaxFanOutEntryCount) return {};
     entries.push_back({server, flow, packet});
   } while (reader.get_remaining_size() > 0);
   return entries;

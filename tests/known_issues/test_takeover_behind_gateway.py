@@ -5,8 +5,6 @@ Expected (P1): it stops within 300 ms of the first unanswered media, and within 
 
 import time
 
-import pytest
-
 from lab import Fleet, Nat
 
 PADDING_SIZE = 700

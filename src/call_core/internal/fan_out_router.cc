@@ -248,7 +248,8 @@ void FanOutRouter::handle_flow_report(const FlowReport& report, TimePoint now) {
   const TimePoint arrival_time = context_.input_clock.get_arrival_time(now);
   for (auto& [route, state] : routes_) {
     if (!state.probe_flow || state.probe_flow->get_hop() != report.hop) continue;
-    if (const std::optional<RelayFlow::Answer> answer = state.probe_flow->handle_report(report, now))
+    if (const std::optional<RelayFlow::Answer> answer =
+            state.probe_flow->handle_report(report, now))
       record_report(route, answer->send_time, now);
   }
   for (auto& [relay, home] : homes_) {

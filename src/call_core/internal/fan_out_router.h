@@ -99,7 +99,7 @@ class FanOutRouter final : public FlowObserver {
                                            TimePoint now) const;
   [[nodiscard]] bool is_probe_overdue(ServerId relay, TimePoint now) const;
   [[nodiscard]] bool is_hop_in_doubt(FanOutRoute route, const PathSnapshot& path,
- const Needs& needs, TimePoint now) const;
+                                     const Needs& needs, TimePoint now) const;
   [[nodiscard]] bool is_hop_slow(FanOutRoute route, const PathSnapshot& path,
                                  const Needs& needs) const;
 

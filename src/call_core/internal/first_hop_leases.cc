@@ -64,7 +64,8 @@ void FirstHopLeases::record_media(LinkId link, ServerId relay, LimitExtension ex
     lease.link = link;
     lease.relay = relay;
     // The answers on other links say nothing of this one's RTT.
-    if (extension != LimitExtension::kNone) lease.rtt.set_base_rtt(links_.get_base_rtt(link, relay));
+    if (extension != LimitExtension::kNone)
+      lease.rtt.set_base_rtt(links_.get_base_rtt(link, relay));
     lease.unanswered.record_media(now, extension);
     timeout_ = std::min(timeout_, lease.get_settlement_time());
   });

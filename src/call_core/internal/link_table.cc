@@ -388,7 +388,8 @@ void LinkTable::flush_packets(TimePoint now) {
 }
 
 TimePoint LinkTable::get_next_timeout() const {
-  TimePoint timeout = std::min({snapshot_expiry_time_, groups_.get_next_timeout(), leases_.get_next_timeout()});
+  TimePoint timeout =
+      std::min({snapshot_expiry_time_, groups_.get_next_timeout(), leases_.get_next_timeout()});
   for (const MonitoredLink* link : links_) {
     timeout = std::min({timeout, link->monitor.get_next_timeout(), link->egress.get_next_timeout(),
                         holds_reports(*link) ? kNever : link->monitor.get_report_time()});

@@ -184,7 +184,7 @@ class PacketBuilder final : public PacketSource {
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
   std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
-  std::optional<PathId> unleased_path_;  ///< Of the last of them that waited for a lease.
+  std::optional<PathId> unleased_path_;     ///< Of the last of them that waited for a lease.
   bool allows_frame_packets_ = false;
 };
 

@@ -396,9 +396,8 @@ bool PathSet::may_send_media(PathId id, TimePoint now) const {
 bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
   const Path* path = table_.find_path(id);
   if (path == nullptr) return false;
-  if (!path->traffic ||
-      (path->is_relayed() &&
-       links_.get_leases().needs_report(path->link, path->get_first_relay(), now))) {
+  if (!path->traffic || (path->is_relayed() && links_.get_leases().needs_report(
+                                                   path->link, path->get_first_relay(), now))) {
     return true;
   }
   Duration interval = kMaxRequestInterval;
