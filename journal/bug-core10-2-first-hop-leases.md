@@ -38,3 +38,7 @@ A lease names a server and not an address, so an answer in one address family al
 
 On an uplink of 52 kbit/s, the probe for the last media fell into the pauses in which the queue drains. The on-time ratio of
 `ThinLinkTest.EmergencyCallDrainsItsOwnQueue` was 0.256 over 30 seeds, against 0.264 before. That probe now waits 160 ms on a congested uplink: 0.264.
+
+The strict rule silenced a speaker whose downlink paused for 1.5 s, which `test_downlink_pause_does_not_interrupt_uplink_audio` forbids.
+A speaker cannot tell that from a takeover of every server's address. So the 300 ms are waived while nothing arrives from any of several
+servers. **This leaves a case open:** a takeover during such a silence gets ciphertext for up to 5 s. The figures above predate the waiver.

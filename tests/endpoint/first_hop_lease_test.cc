@@ -34,9 +34,12 @@ class FirstHopLeaseTest : public testing::Test {
   CallId call{};
 };
 
-TEST_F(FirstHopLeaseTest, EachSilentRelayGetsMediaForAtMost300Ms) {
+TEST_F(FirstHopLeaseTest, EachAddressWithoutAuthenticAnswersGetsMediaForAtMost300Ms) {
   const TimePoint change_time = network.now;
-  alice.pool_return_time = change_time + 7s;
+  network.modify_transit = [&](LocalNetwork::Transit& transit) {
+    if (transit.receiver == &alice && network.now < change_time + 7s)
+      transit.datagram.payload.back() ^= 1U;
+  };
   network.talk(alice, call, 340);
   std::map<std::string, std::vector<TimePoint>> times_by_relay;
   for (const auto& [time, datagram] : alice.sent_datagrams) {

@@ -16,6 +16,8 @@ constexpr Duration kRequestMargin = 100ms;
 // A probe follows only if no packet has taken the request.
 constexpr Duration kProbeMargin = 55ms;
 constexpr Duration kMaxPacketInterval = 65ms;
+// While a path is in doubt, a relay that works answers more often than this.
+constexpr Duration kMinPauseDuration = 100ms;
 constexpr Duration kMinRetryInterval = 150ms;
 
 }  // namespace
@@ -122,7 +124,14 @@ bool FirstHopLeases::allows_media(LinkId link, ServerId relay, TimePoint now) co
   const auto entry = relays_.find(relay);
   Lease lease = entry == relays_.end() ? Lease{} : entry->second;
   lease.record_answer(context_.directory.get_proof_time(relay));
-  return has_recent_answer(relay, now) && now < lease.get_suspension_time();
+  const TimePoint suspension_time = lease.get_suspension_time();
+  if (!has_recent_answer(relay, now)) return false;
+  if (now < suspension_time) return true;
+  // If all of several servers fall silent at once, the downlink has paused, and the uplink may work.
+  return context_.directory.get_pool_map().get_home_servers(context_.own_id).size() > 1 &&
+         std::ranges::all_of(links_.get_snapshots(), [&](const LinkSnapshot& each) {
+           return links_.find_link(each.id)->relay_receive_time < suspension_time - kMinPauseDuration;
+         });
 }
 
 bool FirstHopLeases::needs_report(LinkId link, ServerId relay, TimePoint now) const {
