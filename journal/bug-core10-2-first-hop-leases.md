@@ -41,4 +41,5 @@ On an uplink of 52 kbit/s, the probe for the last media fell into the pauses in 
 
 The strict rule silenced a speaker whose downlink paused for 1.5 s, which `test_downlink_pause_does_not_interrupt_uplink_audio` forbids.
 A speaker cannot tell that from a takeover of every server's address. So the 300 ms are waived while nothing arrives from any of several
-servers. **This leaves a case open:** a takeover during such a silence gets ciphertext for up to 5 s. The figures above predate the waiver.
+servers. **This leaves a case open:** a takeover during such a silence gets ciphertext for up to 5 s. A lease also ran out in such a pause, so it is renewed after 3 s
+while media flows. The figures above predate both changes.

@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kNeedLifetime = 8s;
 // Longer than the interval of binding proofs, so that a home needs no probe.
 constexpr Duration kRenewalAge = 4300ms;
+// The lease then outlasts a pause of a cellular downlink.
+constexpr Duration kActiveRenewalAge = 3s;
+// Longer than the interval at which a connection with media reviews its paths.
+constexpr Duration kActiveLifetime = 1s;
 // Leaves time for the interval between two packets, and to repeat a lost request.
 constexpr Duration kRequestMargin = 100ms;
 // A probe follows only if no packet has taken the request.
@@ -50,7 +54,9 @@ TimePoint FirstHopLeases::Lease::get_retry_time() const {
 void FirstHopLeases::record_need(ServerId relay, Need need, TimePoint now) {
   Lease& lease = relays_[relay];
   lease.relay = relay;
-  TimePoint& end_time = need == Need::kPrimary ? lease.primary_end_time : lease.spare_end_time;
+  if (need == Need::kActive && std::exchange(lease.active_end_time, now + kActiveLifetime) <= now)
+    timeout_ = std::min(timeout_, now);
+  TimePoint& end_time = need == Need::kSpare ? lease.spare_end_time : lease.primary_end_time;
   if (std::exchange(end_time, now + kNeedLifetime) <= now) timeout_ = std::min(timeout_, now);
 }
 
@@ -127,10 +133,12 @@ bool FirstHopLeases::allows_media(LinkId link, ServerId relay, TimePoint now) co
   const TimePoint suspension_time = lease.get_suspension_time();
   if (!has_recent_answer(relay, now)) return false;
   if (now < suspension_time) return true;
-  // If all of several servers fall silent at once, the downlink has paused, and the uplink may work.
+  // If all of several servers fall silent at once, the downlink has paused, and the uplink may
+  // work.
   return context_.directory.get_pool_map().get_home_servers(context_.own_id).size() > 1 &&
          std::ranges::all_of(links_.get_snapshots(), [&](const LinkSnapshot& each) {
-           return links_.find_link(each.id)->relay_receive_time < suspension_time - kMinPauseDuration;
+           return links_.find_link(each.id)->relay_receive_time <
+                  suspension_time - kMinPauseDuration;
          });
 }
 
@@ -161,7 +169,8 @@ void FirstHopLeases::settle_media(const Lease& lease, TimePoint now) {
 
 void FirstHopLeases::renew_lease(Lease& lease, TimePoint now) {
   const auto get_due_time = [&] {
-    const Duration age = std::min(kRenewalAge, kLeaseDuration - 2 * lease.latest_rtt);
+    const Duration age = std::min(now < lease.active_end_time ? kActiveRenewalAge : kRenewalAge,
+                                  kLeaseDuration - 2 * lease.latest_rtt);
     return std::max(std::min(lease.answer_time + age, lease.get_suspension_time()),
                     lease.get_retry_time());
   };

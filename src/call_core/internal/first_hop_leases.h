@@ -18,6 +18,7 @@ class LinkTable;
 class FirstHopLeases final : public FlowObserver {
  public:
   enum class Need : std::uint8_t {
+    kActive,   ///< As `kPrimary`, and media is flowing, so the lease is renewed early.
     kPrimary,  ///< The next media may take the relay, so its lease is kept.
     kSpare,    ///< Its lease is kept only while another relay does not answer.
   };
@@ -57,6 +58,7 @@ class FirstHopLeases final : public FlowObserver {
     TimePoint answer_time = kDistantPast;  ///< The send time of the newest answered packet.
     TimePoint request_time = kDistantPast;
     TimePoint first_request_time = kNever;  ///< Of those that no answer has followed.
+    TimePoint active_end_time = kDistantPast;
     TimePoint primary_end_time = kDistantPast;
     TimePoint spare_end_time = kDistantPast;
 

@@ -609,8 +609,9 @@ void PathSet::request_leases(TimePoint now) {
                          : metrics_.find_relayed_path(links_.get_snapshots().front().id, now);
   for (const Path& path : table_.get_paths()) {
     if (!path.is_relayed()) continue;
-    const bool is_primary = demand_.has_media() || &path == best || path.id == demand_.primary;
-    links_.get_leases().record_need(path.get_relay(), is_primary ? kPrimary : kSpare, now);
+    const auto silent_need = &path == best || path.id == demand_.primary ? kPrimary : kSpare;
+    links_.get_leases().record_need(path.get_relay(), demand_.has_media() ? kActive : silent_need,
+                                    now);
   }
 }
 
