@@ -143,12 +143,22 @@ bool FirstHopLeases::allows_media(LinkId link, ServerId relay, TimePoint now) co
 }
 
 bool FirstHopLeases::needs_report(LinkId link, ServerId relay, TimePoint now) const {
-  const auto is_due = [now](const auto& leases, auto key) {
+  const LinkSnapshot* snapshot = links_.find_snapshot(link);
+  const bool is_congested =
+      snapshot != nullptr && (snapshot->uplink.is_congested || snapshot->downlink.is_congested);
+  const Duration interval = (is_congested ? 3 : 1) * kPrimaryRequestInterval;
+  const auto is_due = [&](const auto& leases, auto key) {
     const auto entry = leases.find(key);
     return entry != leases.end() && now >= entry->second.get_request_time(kRequestMargin) &&
-           is_request_due(kPrimaryRequestInterval, now - entry->second.request_time);
+           is_request_due(interval, now - entry->second.request_time);
   };
   return is_due(relays_, relay) || is_due(gateways_, link);
+}
+
+bool FirstHopLeases::has_room() const {
+  const auto links = links_.get_snapshots();
+  return !links.empty() && !links.front().uplink.is_congested &&
+         !links.front().downlink.is_congested && !links_.is_crew_moving();
 }
 
 bool FirstHopLeases::await_time(TimePoint time, TimePoint now) {
@@ -168,8 +178,9 @@ void FirstHopLeases::settle_media(const Lease& lease, TimePoint now) {
 }
 
 void FirstHopLeases::renew_lease(Lease& lease, TimePoint now) {
+  const bool renews_early = now < lease.active_end_time && has_room();
   const auto get_due_time = [&] {
-    const Duration age = std::min(now < lease.active_end_time ? kActiveRenewalAge : kRenewalAge,
+    const Duration age = std::min(renews_early ? kActiveRenewalAge : kRenewalAge,
                                   kLeaseDuration - 2 * lease.latest_rtt);
     return std::max(std::min(lease.answer_time + age, lease.get_suspension_time()),
                     lease.get_retry_time());
@@ -196,7 +207,7 @@ void FirstHopLeases::flush_packets(TimePoint now) {
   for (auto& [link, lease] : gateways_) settle_media(lease, now);
   for (auto& [relay, lease] : relays_) {
     settle_media(lease, now);
-    if (now < lease.primary_end_time || (has_silent_relay && now < lease.spare_end_time))
+    if (now < lease.primary_end_time || (has_silent_relay && now < lease.spare_end_time && has_room()))
       renew_lease(lease, now);
   }
 }

@@ -81,6 +81,8 @@ class FirstHopLeases final : public FlowObserver {
   template <typename Function>
   void update_leases(LinkId link, ServerId relay, const Function& update);
   void settle_media(const Lease& lease, TimePoint now);
+  /// Returns whether the preferred link can take probes that are only a precaution.
+  [[nodiscard]] bool has_room() const;
   void renew_lease(Lease& lease, TimePoint now);
   /// Returns whether `time` has come, and otherwise sets the timeout.
   bool await_time(TimePoint time, TimePoint now);

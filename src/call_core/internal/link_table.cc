@@ -18,6 +18,8 @@ constexpr Duration kCrowdMemory = 10s;
 // On a nearly full link, a queue of this length appears within one round trip. Taken for the
 // failure of their relays, it would make all speakers send copies and probes at once.
 constexpr Duration kFullLinkAnswerMargin = 30ms;
+// Behind a longer queue, a frame from a cellular speaker misses the default deadline.
+constexpr Duration kMaxTimelyQueueDelay = 50ms;
 // The relays of one zone are about this far apart.
 constexpr Duration kZoneRttTolerance = 4ms;
 // The IP bytes of a bind request and its response.
@@ -137,6 +139,14 @@ void LinkTable::handle_trailer(LinkId id, ServerId relay, const HopTrailer& trai
 void LinkTable::update_ranking(TimePoint now) {
   absl::InlinedVector<RankedLink, 4> ranking;
   const bool has_late_frames = now - late_time_ < kLateFrameMemory;
+  if (!snapshots_.empty()) {
+    const LinkLimit& downlink = snapshots_.front().downlink;
+    if (has_calls_ && downlink.is_fresh &&
+        (downlink.level < 0 || downlink.queue_delay > kMaxTimelyQueueDelay)) {
+      slow_downlink_time_ = now;
+    }
+  }
+  const bool needs_speed = has_late_frames || now - slow_downlink_time_ < kLateFrameMemory;
   for (MonitoredLink* link : links_) {
     const LinkReachability& reachability = context_.directory.get_reachability(link->get_id());
     ranking.push_back({.snapshot = link->monitor.get_snapshot(now),
@@ -145,7 +155,9 @@ void LinkTable::update_ranking(TimePoint now) {
                        .has_reached_pool = link->monitor.has_reached_pool(),
                        .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
                        .is_metered = link->config.is_metered && !has_late_frames,
-                       .has_late_frames = has_late_frames});
+                       .has_late_frames = has_late_frames,
+                       .needs_speed = needs_speed});
+    if (needs_speed && link->config.is_metered) ranking.back().snapshot.cost -= kMeteredCost;
   }
   rank_links(ranking, incumbent_);
 
