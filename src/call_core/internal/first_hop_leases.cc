@@ -207,7 +207,8 @@ void FirstHopLeases::flush_packets(TimePoint now) {
   for (auto& [link, lease] : gateways_) settle_media(lease, now);
   for (auto& [relay, lease] : relays_) {
     settle_media(lease, now);
-    if (now < lease.primary_end_time || (has_silent_relay && now < lease.spare_end_time && has_room()))
+    if (now < lease.primary_end_time ||
+        (has_silent_relay && now < lease.spare_end_time && has_room()))
       renew_lease(lease, now);
   }
 }

@@ -190,7 +190,7 @@ class PacketBuilder final : public PacketSource {
   FieldProvider& provider_;
   DeviceId peer_;
   std::vector<DuePacket> due_packets_;
-  std::vector<VoicePacket> voice_packets_;           ///< Oldest first.
+  std::vector<VoicePacket> voice_packets_;  ///< Oldest first.
   std::optional<PathId> unleased_path_;     ///< Of the last of them that waited for a lease.
   std::optional<SignalingPacket> signaling_packet_;  ///< The last one, until it is acknowledged.
   bool allows_frame_packets_ = false;
