@@ -224,6 +224,34 @@ TEST(RtpReceiverTest, PlaysASenderThatRestartsWithTheSameNumbers) {
   EXPECT_EQ(playback.count_frames(), 120);
 }
 
+TEST(RtpReceiverTest, PlaysEachRepetitionAfterTheRecordsOfTheFirstHaveExpired) {
+  for (const auto& [duration, first_interval, interval] :
+       {std::tuple(600ms, 11'000ms, 3000ms), std::tuple(600ms, 60'000ms, 3000ms),
+        std::tuple(9000ms, 10'500ms, 9500ms)}) {
+    const Arrivals clip = send_tone({.duration = duration});
+    Arrivals arrivals = clip;
+    for (int index = 0; index < 3; ++index) {
+      arrivals = join_arrivals(arrivals, delay_arrivals(clip, first_interval + index * interval));
+    }
+    EXPECT_EQ(play_datagrams(arrivals).count_frames(), 4 * duration / kFrameDuration)
+        << first_interval.count();
+  }
+}
+
+TEST(RtpReceiverTest, PlaysTheRepetitionOfAStreamThatBeganWithAJumpOfTheSequence) {
+  for (const std::uint16_t sequence : {5000, 60'000}) {
+    const Arrivals clip = send_tone({.header = {false, kPayloadType, sequence}, .start = 2s});
+    const Arrivals repeated = join_arrivals(clip, delay_arrivals(clip, 3s));
+    EXPECT_EQ(play_datagrams(join_arrivals(send_tone(), repeated)).count_frames(), 180) << sequence;
+  }
+}
+
+TEST(RtpReceiverTest, IgnoresTheCopyOfATalkspurtThatContinuesAStreamAfterALongPause) {
+  const Arrivals talkspurt = send_tone({.header = {true, kPayloadType, 54, 720'000}, .start = 15s});
+  const Arrivals copied = join_arrivals(talkspurt, delay_arrivals(talkspurt, 3s));
+  EXPECT_EQ(play_datagrams(join_arrivals(send_tone(), copied)).count_frames(), 120);
+}
+
 TEST(RtpReceiverTest, KeepsTheFirstOfTwoSimultaneousSources) {
   const Playback playback = play_datagrams(join_arrivals(
       send_tone(),
@@ -246,6 +274,39 @@ TEST(RtpReceiverTest, IgnoresWhatAccompaniesAStream) {
   const Playback playback = play_datagrams(arrivals);
   EXPECT_TRUE(playback.samples == play_datagrams(send_tone()).samples);
   EXPECT_EQ(playback.warning, "");
+}
+
+/// Returns four equal telephone events (RFC 4733) that fill their `interval` with packets.
+Arrivals send_telephone_events(std::uint8_t event, Duration interval, int clock_rate) {
+  Arrivals arrivals;
+  RtpHeader header{.payload_type = 101};
+  for (Duration time{}; time < 4 * interval; time += kFrameDuration, ++header.sequence) {
+    header.timestamp = static_cast<std::uint32_t>(time / interval * interval * clock_rate / 1s);
+    arrivals.emplace_back(time, encode_rtp_packet({header, Bytes{event, 10, 3, 0xc0}}));
+  }
+  return arrivals;
+}
+
+TEST(RtpReceiverTest, IgnoresRepeatedTelephoneEventsWithoutAudioBetweenThem) {
+  for (std::uint8_t event = 0; event <= 16; ++event) {
+    for (const int clock_rate : {8000, 48'000}) {
+      for (auto interval = 20ms; interval <= 300ms; interval += 20ms) {
+        const Playback playback =
+            play_datagrams(send_telephone_events(event, interval, clock_rate));
+        ASSERT_TRUE(playback.samples.empty() && playback.warning.empty())
+            << "event " << int{event} << ", " << clock_rate << " Hz, " << interval.count() << " ms";
+      }
+    }
+  }
+}
+
+TEST(RtpReceiverTest, AcceptsAnotherPayloadTypeWithShortPacketsOfTheSizeOfAnEvent) {
+  Arrivals arrivals;
+  for (std::uint16_t index = 0; index < 80; ++index) {
+    arrivals.emplace_back(index * 2500us, encode_rtp_packet({{false, 97, index, index * 120U},
+                                                             Bytes{0x80, 1, 2, 3}}));
+  }
+  EXPECT_EQ(play_datagrams(arrivals).count_frames(), 10);
 }
 
 TEST(RtpReceiverTest, NamesWhatItCannotPlay) {
