@@ -43,3 +43,11 @@ The strict rule silenced a speaker whose downlink paused for 1.5 s, which `test_
 A speaker cannot tell that from a takeover of every server's address. So the 300 ms are waived while nothing arrives from any of several
 servers. **This leaves a case open:** a takeover during such a silence gets ciphertext for up to 5 s. A lease also ran out in such a pause, so it is renewed after 3 s
 while media flows. The figures above predate both changes.
+
+With the early renewal, two of three runs of the peak at scale 0.0125 fell to on-time ratios of 0.967 and 0.977. A congested or settling link now takes
+no early or spare probes, and requests reports for a lease only every 120 ms. Seeds 2, 3, 5, 6 and 7 of the final code, with the ranking of core10-8:
+
+| | Before | After |
+|---|---|---|
+| Gap p99, ms | 120, 100, 80, 60, 420 | 100, 400, 300, 60, 80 |
+| Mean on-time ratio | 0.9836 | 0.9844 |
