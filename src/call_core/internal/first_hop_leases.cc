@@ -157,8 +157,10 @@ bool FirstHopLeases::needs_report(LinkId link, ServerId relay, TimePoint now) co
 
 bool FirstHopLeases::has_room() const {
   const auto links = links_.get_snapshots();
-  return !links.empty() && !links.front().uplink.is_congested &&
-         !links.front().downlink.is_congested && !links_.is_crew_moving();
+  // A gateway drops checks last, so they would displace the voice on its uplink.
+  return !links.empty() && !is_gateway_link(links.front().id) && !links.front().is_forwarding &&
+         !links.front().uplink.is_congested && !links.front().downlink.is_congested &&
+         !links_.is_crew_moving();
 }
 
 bool FirstHopLeases::await_time(TimePoint time, TimePoint now) {

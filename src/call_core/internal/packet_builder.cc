@@ -309,7 +309,8 @@ bool PacketBuilder::send_media(const PathSnapshot& path, const Media& media, Tim
   if (const auto* relay = std::get_if<ServerId>(&path.far_end);
       relay != nullptr && !links_.get_leases().allows_media(path.link, *relay, now)) {
     // On a congested link, a burst of frames or further probes would renew the queue.
-    const bool resumes_early = media.priority <= Priority::kVoice && !path.is_congested;
+    const bool resumes_early =
+        media.priority <= Priority::kVoice && !path.is_congested && !is_gateway_link(path.link);
     if (resumes_early) unleased_path_ = path.id;
     // A probe replaces the packet, so the path's state follows as with media.
     if (media.fields.requests_report || resumes_early) mark_probe(path.id, now, Priority::kVoice);
