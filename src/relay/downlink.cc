@@ -252,8 +252,9 @@ Duration Downlink::estimate_interval(std::uint32_t sender_serial, TimePoint now)
 void Downlink::handle_probe(const Packet& probe, const Context& context) {
   const TimePoint now = context.now;
   input_time_ = now;
-  for (const Binding* binding : select_links(probe, context).selected) {
-    if (is_handover_expiring(*binding, probe, now) || needs_proof(*binding, probe, now))
+  const Packet packet = add_shared_media(probe, context);
+  for (const Binding* binding : select_links(packet, context).selected) {
+    if (is_handover_expiring(*binding, packet, now) || needs_proof(*binding, packet, now))
       request_proof(*binding, context);
   }
 }

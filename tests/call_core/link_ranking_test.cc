@@ -35,6 +35,20 @@ class LinkRankingTest : public testing::Test {
   std::vector<RankedLink> ranked_;
 };
 
+TEST_F(LinkRankingTest, GatewayReplacesOnlyALinkThatIsTooSlow) {
+  add_link(90ms);
+  add_link(20ms).is_dependent = true;
+  RankedLink& gateway = add_link(35ms);
+  gateway.is_dependent = true;
+  gateway.snapshot.id = kFirstGatewayLinkId;
+  EXPECT_EQ(rank_ids().front(), 0);
+
+  for (RankedLink& link : links_) link.needs_speed = true;
+  EXPECT_THAT(rank_ids(), ElementsAre(to_underlying(kFirstGatewayLinkId), 0, 1));
+  links_.front().snapshot.cost = 10ms;
+  EXPECT_EQ(rank_ids(kFirstGatewayLinkId).front(), 0);
+}
+
 TEST_F(LinkRankingTest, AssignsRolesByCost) {
   add_link(40ms);
   add_link(20ms);

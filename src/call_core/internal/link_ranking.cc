@@ -28,6 +28,8 @@ Tier get_tier(const RankedLink& link) {
   if (snapshot.state == LinkState::kSuspect) return Tier::kSuspect;
   if (!link.has_reached_pool) return Tier::kUnconfirmed;
   if (snapshot.uplink.is_lossy || snapshot.downlink.is_lossy) return Tier::kLossy;
+  // Unlike a tunnel, a gateway avoids the queue of the device's own uplink.
+  if (link.needs_speed && is_gateway_link(snapshot.id)) return Tier::kHealthy;
   return link.is_dependent ? Tier::kDependent : Tier::kHealthy;
 }
 
