@@ -45,12 +45,10 @@ def measure_on_time_ratio(lab, fleet, standby_kind, apply_fault):
     return report.on_time_ratio
 
 
-@pytest.mark.xfail(reason="core10-8", raises=AssertionError)
 def test_standby_gateway_replaces_a_slow_downlink(lab, fleet):
     assert measure_on_time_ratio(lab, fleet, "gateway", delay_downlink) >= MIN_ON_TIME_RATIO
 
 
-@pytest.mark.xfail(reason="core10-9", raises=AssertionError)
 def test_metered_link_replaces_a_slow_downlink(lab, fleet):
     assert measure_on_time_ratio(lab, fleet, "metered", delay_downlink) >= MIN_ON_TIME_RATIO
 

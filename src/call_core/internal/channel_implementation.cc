@@ -143,7 +143,10 @@ void Channel::Implementation::fill_field(DueField field, const call_core::PathSn
                                          RealtimePayload& payload, TimePoint now) {
   switch (field) {
     case DueField::kFeedback:
-      return receiver_.attach_feedback(payload, now);
+      receiver_.attach_feedback(payload, now);
+      // A feedback has one reception report, so that of another call may be due already.
+      if (receiver_.get_next_timeout() <= now) owner_.request_advance();
+      return;
     case DueField::kAcknowledgement:
       payload.acknowledgement = state_.make_acknowledgement();
       return;
@@ -371,6 +374,7 @@ bool Channel::Implementation::advance(bool ignores_packing, TimePoint now) {
     if (const auto primary = sender_.find_primary(now)) builder_.send_call_list(*primary, now);
     must_announce_calls_ = false;
   }
+  builder_.release_unleased_frames(clock_.get_clock().get_peer_margin(), now);
   sender_.send_frames(ignores_packing, now);
   if (is_reviewed) mark_due_checks(now);
   is_review_due_ = false;

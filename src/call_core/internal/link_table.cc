@@ -18,6 +18,8 @@ constexpr Duration kCrowdMemory = 10s;
 // On a nearly full link, a queue of this length appears within one round trip. Taken for the
 // failure of their relays, it would make all speakers send copies and probes at once.
 constexpr Duration kFullLinkAnswerMargin = 30ms;
+// Behind a longer queue, a frame from a cellular speaker misses the default deadline.
+constexpr Duration kMaxTimelyQueueDelay = 50ms;
 // The relays of one zone are about this far apart.
 constexpr Duration kZoneRttTolerance = 4ms;
 // The IP bytes of a bind request and its response.
@@ -84,6 +86,7 @@ void LinkTable::update_link(LinkId id, const LinkConfig& config, TimePoint now) 
 void LinkTable::remove_link(LinkId id, TimePoint now) {
   if (!find_link(id)->monitor.get_health().has_failed()) handle_link_failure(*find_link(id), now);
   groups_.remove_link(id);
+  leases_.remove_link(id);
   std::erase(links_, find_link(id));
   std::erase(local_links_, find_link(id));
   slots_.at(to_underlying(id)).reset();
@@ -136,6 +139,14 @@ void LinkTable::handle_trailer(LinkId id, ServerId relay, const HopTrailer& trai
 void LinkTable::update_ranking(TimePoint now) {
   absl::InlinedVector<RankedLink, 4> ranking;
   const bool has_late_frames = now - late_time_ < kLateFrameMemory;
+  if (!snapshots_.empty()) {
+    const LinkLimit& downlink = snapshots_.front().downlink;
+    if (has_calls_ && downlink.is_fresh &&
+        (downlink.level < 0 || downlink.queue_delay > kMaxTimelyQueueDelay)) {
+      slow_downlink_time_ = now;
+    }
+  }
+  const bool needs_speed = has_late_frames || now - slow_downlink_time_ < kLateFrameMemory;
   for (MonitoredLink* link : links_) {
     const LinkReachability& reachability = context_.directory.get_reachability(link->get_id());
     ranking.push_back({.snapshot = link->monitor.get_snapshot(now),
@@ -144,10 +155,17 @@ void LinkTable::update_ranking(TimePoint now) {
                        .has_reached_pool = link->monitor.has_reached_pool(),
                        .is_dependent = link->config.is_tunnel || link->config.is_relay_only,
                        .is_metered = link->config.is_metered && !has_late_frames,
-                       .has_late_frames = has_late_frames});
+                       .has_late_frames = has_late_frames,
+                       .needs_speed = needs_speed});
+    if (needs_speed && link->config.is_metered) ranking.back().snapshot.cost -= kMeteredCost;
   }
   rank_links(ranking, incumbent_);
 
+  if (!ranking.empty() && ranking.front().snapshot.state == LinkState::kUp &&
+      (snapshots_.empty() || snapshots_.front().state != LinkState::kUp ||
+       snapshots_.front().id != ranking.front().snapshot.id)) {
+    leases_.restart_backoff(now);
+  }
   snapshots_.clear();
   snapshot_expiry_time_ = kNever;
   Selection selection;
@@ -262,6 +280,25 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   }
 }
 
+void LinkTable::send_probe(LinkId link, ServerId relay, RelayFlow& flow, TimePoint now) {
+  leases_.record_request(link, relay, now);
+  DirectoryClient& directory = context_.directory;
+  const std::optional<SocketAddress> address = directory.find_relay_address(link, relay);
+  const SymmetricKey* key = directory.find_forwarding_key();
+  if (!address || key == nullptr) return;
+  DatagramBuffer buffer;
+  const ByteView probe = seal_long_flow_packet({.listener = context_.own_id,
+                                                .sender_serial = directory.get_serial(),
+                                                .hop = flow.get_hop(),
+                                                .fields = {.requests_report = true},
+                                                .traffic_class = TrafficClass::kCheck,
+                                                .sender_link = link},
+                                               *key, buffer, now);
+  get_egress(link).send_datagram({{link, *address}, TrafficClass::kCheck, probe}, Priority::kVoice,
+                                 now);
+  flow.record_packet({.requests_report = true}, now);
+}
+
 void LinkTable::verify_mappings(TimePoint now) {
   for (MonitoredLink* link : links_) link->monitor.verify_mapping(now);
 }
@@ -354,6 +391,7 @@ Duration LinkTable::get_answer_delay(LinkId link) const {
 
 void LinkTable::flush_packets(TimePoint now) {
   groups_.flush_packets(now);
+  leases_.flush_packets(now);
   for (const LinkSnapshot& snapshot : snapshots_) {
     LinkEgress& egress = get_egress(snapshot.id);
     egress.pause_upkeep(context_.input_clock.get_backlog_end_time());
@@ -362,7 +400,8 @@ void LinkTable::flush_packets(TimePoint now) {
 }
 
 TimePoint LinkTable::get_next_timeout() const {
-  TimePoint timeout = std::min(snapshot_expiry_time_, groups_.get_next_timeout());
+  TimePoint timeout =
+      std::min({snapshot_expiry_time_, groups_.get_next_timeout(), leases_.get_next_timeout()});
   for (const MonitoredLink* link : links_) {
     timeout = std::min({timeout, link->monitor.get_next_timeout(), link->egress.get_next_timeout(),
                         holds_reports(*link) ? kNever : link->monitor.get_report_time()});
