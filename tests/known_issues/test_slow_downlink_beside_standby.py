@@ -7,8 +7,6 @@ gateway or a metered link takes over when no other path is in time.
 import time
 from dataclasses import replace
 
-import pytest
-
 from lab import WIFI, Direction, Nat
 
 MIN_ON_TIME_RATIO = 0.95
