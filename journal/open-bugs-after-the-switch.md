@@ -25,6 +25,7 @@ load9-4, load9-8, groups9-8, switch-4 (2c3a95d8 and its revert), core10-1, core1
 - Rank A without a script: peak-7, clock-1, clock-2, limit-12, -16, -23, -24, -25, known-11, ops4-9, ops7-4a, registry-1.
 - peak-6, switch-5, switch-7, groups9-1, core10-10, core10-11, and the rank C rows of the README.
 - The known issues whose tests passed in one run on the new core keep their marks until they have run repeatedly: groups-19, known-10, ops6-6, fix19-6, fix8-3, fix6-5, storm-8, checks-3.
+- core5-8 is still open. The switch had removed its mark, but its test failed in two of three full runs, so it is the release's expected failure again.
 - store9-17's case passed once, with no fix aimed at it.
 
 ## Not checked

@@ -3,8 +3,12 @@
 import time
 from dataclasses import replace
 
+import pytest
+from calls_support import add_agent, connect_call
+
 from lab import WIFI
-from tests.known_issues.calls_support import add_agent, connect_call
+
+pytestmark = pytest.mark.xfail(reason="core5-8")
 
 
 def test_idle_slower_route_refuses_no_talkspurt(lab, fleet):
