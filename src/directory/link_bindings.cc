@@ -570,9 +570,12 @@ void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& respons
   const Duration rtt = now - slot.probe_time;
   slot.probe_answer = {response, rtt};
   if (slot.family == family_) {
+    // A binding without an RTT has never answered, so no answer of it is awaited.
+    const Duration min_rtt = slot.state.get_min_rtt();
     failure_detector_.record_probe_answer(
-        slot.probe_time + std::max(rtt, slot.state.get_min_rtt()) + kFamilyRttMargin +
-        pool_.link_queue_delays.at(to_underlying(link_)));
+        min_rtt == Duration::max() ? kDistantPast
+                                   : slot.probe_time + std::max(rtt, min_rtt) + kFamilyRttMargin +
+                                         pool_.link_queue_delays.at(to_underlying(link_)));
   }
   if (slot.family != slot.assigned_family ||
       slot.state.get_failure_count() >= kFamilyFailureCount) {
