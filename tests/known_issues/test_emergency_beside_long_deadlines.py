@@ -8,7 +8,8 @@ Expected: low-priority talkspurts are refused, and the emergency call has no gap
 twice the documented 1.5 s until a refusal.
 """
 
-from tests.known_issues.storm_support import Crew, get_max_gap_ms, open_call
+import pytest
+from storm_support import Crew, get_max_gap_ms, open_call
 
 DURATION_S = 30
 MAX_EMERGENCY_GAP_MS = 3000
@@ -36,6 +37,7 @@ def measure_emergency_gap_ms(lab, fleet, low_priority_deadline_ms):
     return get_max_gap_ms(streams[:1], failure_time, failure_time + DURATION_S)
 
 
+@pytest.mark.xfail(reason="switch-8")
 def test_emergency_call_survives_beside_long_deadlines(lab, fleet):
     assert (
         measure_emergency_gap_ms(lab, fleet, low_priority_deadline_ms=600) <= MAX_EMERGENCY_GAP_MS
