@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -57,7 +56,7 @@ class SpeechEncoder {
 /// Concealment has faded to near silence after this time.
 inline constexpr std::chrono::milliseconds kMaxConcealedDuration{100};
 
-/// Decodes Opus packets of any duration and channel count. A copy continues from the same state.
+/// Decodes Opus packets of any duration and channel count.
 class SpeechDecoder {
  public:
   SpeechDecoder();
@@ -67,9 +66,7 @@ class SpeechDecoder {
   [[nodiscard]] std::vector<float> conceal_frame(std::size_t sample_count = kFrameSampleCount);
 
  private:
-  [[nodiscard]] OpusDecoder* get_decoder();
-
-  std::vector<std::max_align_t> state_;  ///< libopus allows a shallow copy of it.
+  std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder_;
 };
 
 }  // namespace roamlink

@@ -6,7 +6,8 @@
 
 namespace roamlink {
 
-/// What is known of one link of this device outside the call core, which alone modifies it.
+/// What is known of one link of this device outside the call core, which alone modifies it. A core
+/// keeps its own state of the link (delay, budget, egress) in a type of its own.
 struct LocalLink {
   LinkConfig config;
   /// What peers are told about the link. Updated by `LocalLinks::advance`.

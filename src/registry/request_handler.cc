@@ -134,8 +134,7 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
       (entry != nullptr && entry->record->conflicts_with(request.version, request.content))) {
     return replies_.send_reply(requester, {.status = RegistryReplyStatus::kSuperseded});
   }
-  if (request.version > std::max(stored.version, kMaxClockGeneration * kVersionsPerGeneration) +
-                            kMaxVersionIncrement) {
+  if (request.version - stored.version > kMaxVersionIncrement) {
     ++context_.counters.dropped_datagrams.malformed_count;
     return;
   }

@@ -20,6 +20,7 @@ struct HeldPacket {
   TimePoint arrival_time;  ///< At this machine.
   TimePoint hold_time;
   Bytes packet;
+  bool needs_recent_proof = false;
   Delivery delivery;
 };
 

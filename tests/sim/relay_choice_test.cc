@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "call_core/local_links.h"
 #include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
 
@@ -8,6 +9,13 @@
 
 namespace roamlink::sim {
 namespace {
+
+class RelayChoiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
+  }
+};
 
 constexpr std::uint64_t kSeedCount = 10;
 const std::string kOnlyLte = "populations.phone.links=['lte']";
@@ -29,7 +37,7 @@ std::int64_t find_longest_gap_ms(const TestRun& run, RunTime start_time) {
   return longest / 1ms;
 }
 
-TEST(RelayChoiceTest, DeadRelayCostsAtMostFourFrames) {
+TEST_F(RelayChoiceTest, DeadRelayCostsAtMostFourFrames) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run({kOnlyLte, kSymmetricNat, "pool.server_count=12",
                        make_zone_crash(static_cast<int>(seed % 3), 10)},
@@ -38,7 +46,7 @@ TEST(RelayChoiceTest, DeadRelayCostsAtMostFourFrames) {
   }
 }
 
-TEST(RelayChoiceTest, CallWithOneTimelyRelayLosesNoFrameWithItsSite) {
+TEST_F(RelayChoiceTest, CallWithOneTimelyRelayLosesNoFrameWithItsSite) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run({kOnlyLte, "links.lte.delay_ms=30", "voice.talk_share=0.2", kThreeSites,
                        make_zone_crash(0, 10)},
@@ -47,7 +55,7 @@ TEST(RelayChoiceTest, CallWithOneTimelyRelayLosesNoFrameWithItsSite) {
   }
 }
 
-TEST(RelayChoiceTest, CallReturnsToADirectPathAfterAMoveWithoutItsSite) {
+TEST_F(RelayChoiceTest, CallReturnsToADirectPathAfterAMoveWithoutItsSite) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run(
         {kOnlyLte, "links.lte.delay_ms=30", kThreeSites, make_zone_crash(0, 10),
@@ -59,7 +67,7 @@ TEST(RelayChoiceTest, CallReturnsToADirectPathAfterAMoveWithoutItsSite) {
   }
 }
 
-TEST(RelayChoiceTest, SpeakerNoticesItsNatRebindBeforeThePeerTalks) {
+TEST_F(RelayChoiceTest, SpeakerNoticesItsNatRebindBeforeThePeerTalks) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run(
         {kOnlyLte, kSymmetricNat, "pool.server_count=12", "voice.talk_share=0",

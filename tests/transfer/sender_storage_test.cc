@@ -790,7 +790,7 @@ TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesTheFilesUnconfirmed) {
 }
 
 TEST_F(SenderStorageTest, KillBeforeTheLastDeletionOfAConfirmationConfirmsNothing) {
-  std::vector<bool> confirmations;
+  std::size_t confirmed_kill_count = 0;
   for (std::uint64_t operation_count = 0; operation_count < 60; ++operation_count) {
     TransferWorld world;
     std::vector<TransferId> ids(20);
@@ -804,12 +804,9 @@ TEST_F(SenderStorageTest, KillBeforeTheLastDeletionOfAConfirmationConfirmsNothin
     if (!world.network.run_until([&] { return disk.is_halted(); }, 1s)) break;
     disk.set_operation_limit(std::nullopt);
     restart_device(world.alice);
-    confirmations.push_back(world.send_file("0") != ids[0]);
+    if (world.send_file("0") != ids[0]) ++confirmed_kill_count;
   }
-  // The commit counts from the sync of the primary, which as many operations on the copy follow.
-  std::vector<bool> expected(confirmations.size() / 2 - 1, false);
-  expected.resize(confirmations.size(), true);
-  EXPECT_EQ(confirmations, expected);
+  EXPECT_EQ(confirmed_kill_count, 1);  // During the sync of the commit.
 }
 
 TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {

@@ -87,8 +87,7 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
                .gateway = options.gateway,
                .keeps_existing_record = options.keeps_existing_record,
                .is_allowed_member = options.is_allowed_member,
-               .keeps_invitations = options.keeps_invitations,
-               .start_time = std::chrono::system_clock::now()});
+               .keeps_invitations = options.keeps_invitations});
 }
 
 Result<void> EndpointDriver::start(const EndpointOptions& options) {

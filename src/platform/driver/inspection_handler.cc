@@ -1,7 +1,6 @@
 #include "platform/driver/inspection_handler.h"
 
-#include <algorithm>
-#include <array>
+#include <map>
 
 #include "platform/control/protocol.h"
 #include "platform/control/status_json.h"
@@ -50,17 +49,16 @@ void InspectionHandler::handle_request(const Json& request) {
 
 Result<void> InspectionHandler::dispatch_request(const Json& request) {
   using Method = Result<void> (InspectionHandler::*)(const Json&);
-  static constexpr auto kMethods = std::to_array<std::pair<std::string_view, Method>>(
-      {{"probe", &InspectionHandler::start_probe},
-       {"send_probe_frame", &InspectionHandler::send_probe_frame},
-       {"send_mtu_probe", &InspectionHandler::send_mtu_probe},
-       {"lookup", &InspectionHandler::start_lookup},
-       {"status", &InspectionHandler::report_status},
-       {"ping", &InspectionHandler::answer_ping}});
+  static const std::map<std::string, Method> kMethods{
+      {"probe", &InspectionHandler::start_probe},
+      {"send_probe_frame", &InspectionHandler::send_probe_frame},
+      {"send_mtu_probe", &InspectionHandler::send_mtu_probe},
+      {"lookup", &InspectionHandler::start_lookup},
+      {"status", &InspectionHandler::report_status},
+      {"ping", &InspectionHandler::answer_ping}};
   if (request.at("version") != kControlProtocolVersion) return make_version_error();
   const std::string command = request.value("command", "");
-  const auto* const method =
-      std::ranges::find(kMethods, command, [](const auto& each) { return each.first; });
+  const auto method = kMethods.find(command);
   return method == kMethods.end() ? execute_other_request(command, request)
                                   : std::invoke(method->second, this, request);
 }
