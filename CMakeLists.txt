@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(roamlink VERSION 0.4.0 LANGUAGES C CXX
+project(roamlink VERSION 0.5.0 LANGUAGES C CXX
         DESCRIPTION "Transport for calls and file transfers between phones that change networks")
 
 set(CMAKE_CXX_STANDARD 20)

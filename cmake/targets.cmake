@@ -45,16 +45,6 @@ function(roamlink_add_benchmark name)
   target_link_libraries(${name}_bench PRIVATE ${ARGN} benchmark::benchmark_main)
 endfunction()
 
-# Defines the program `name` from the object files of `program`, linked with the second call core.
-function(roamlink_add_v2_program name program)
-  add_executable(${name} $<TARGET_OBJECTS:${program}>)
-  get_target_property(libraries ${program} LINK_LIBRARIES)
-  get_target_property(output_directory ${program} RUNTIME_OUTPUT_DIRECTORY)
-  target_link_libraries(${name} PRIVATE ${libraries})
-  set_target_properties(${name} PROPERTIES CALL_CORE v2 LINKER_LANGUAGE CXX
-                                           RUNTIME_OUTPUT_DIRECTORY ${output_directory})
-endfunction()
-
 # Adds every subdirectory of the current directory that has a CMakeLists.txt, except those that
 # the arguments name.
 function(roamlink_add_subdirectories)

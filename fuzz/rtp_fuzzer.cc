@@ -36,17 +36,16 @@ void run_receiver(ByteReader& input) {
       if (selector % 4 == 2) apply_edit(input, datagram);
     }
     check_parser(datagram);
-    receiver.add_datagram(datagram);
+    receiver.add_datagram(datagram, now);
     now += std::chrono::milliseconds(selector / 4);
-    while (const auto frame = receiver.get_buffer().take_frame(samples, now)) {
+    while (const auto frame = receiver.take_frame(samples, now)) {
       check_invariant(frame->end_time <= now && frame->end_time >= last_end_time + kFrameDuration,
                       "frames are not faster than real time");
       check_invariant(std::ranges::all_of(samples, [](float each) { return std::isfinite(each); }),
                       "samples are finite");
       last_end_time = frame->end_time;
     }
-    check_invariant(receiver.get_buffer().get_next_timeout(now) > now,
-                    "the timeout is in the future");
+    check_invariant(receiver.get_next_timeout(now) > now, "the timeout is in the future");
   }
 }
 

@@ -84,3 +84,10 @@ Finding 9 of [call-core-design.md](call-core-design.md) asked to send the refusa
 
 Three of the five late seeds were traced: in each, a queue or a rise of the delay hid the step. In seed 3800965, a file went to an address's new owner for 395 ms over a direct path whose every measured RTT exceeded 220 ms.
 P1 allows that, but the checker estimates the RTT from the forward direction alone.
+
+A round trip that matches a report must now do so again after 100 ms. Two seeds of the gate showed further causes. In 1000750, a retransmitted answer to the handshake counted as base delay, because the peer's
+pool delay was unknown; only the local one counts now. In 3000245, one round trip in the tail of a reported inbound queue raised the servers' offset. Ignoring such a round trip dropped 47 timely frames in
+`DeadlineTest`, and lowering it by 5 ms dropped 5. It is now lowered by 5 ms and repeated at once, which drops none.
+
+In seed 3000087 with hidden steps, a relay restarted after stray media, and its report of no suspended link cleared the speaker's record. A report without a deliverable link now clears no record that has expired.
+Seeds 3000010 and 3000013 of that range fail with some timings: a queue of at least the step hides it, and the checker exempts that only in uninterrupted talk with a delivered frame.

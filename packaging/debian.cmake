@@ -19,7 +19,7 @@ set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libroamlink${abi_version})
 set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The shared library.")
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
 # Each has libroamlink_c.so.0. An earlier package stays installed for its C++ library.
-set(CPACK_DEBIAN_LIBRARY_PACKAGE_REPLACES "libroamlink0.1, libroamlink0.3")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_REPLACES "libroamlink0.1, libroamlink0.3, libroamlink0.4")
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libroamlink-dev)
@@ -32,6 +32,7 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS
 set(CPACK_DEBIAN_AUDIO_PACKAGE_NAME libroamlink-audio${abi_version})
 set(CPACK_DEBIAN_AUDIO_DESCRIPTION "The shared audio library.")
 set(CPACK_DEBIAN_AUDIO_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_AUDIO_PACKAGE_REPLACES libroamlink-audio0.4) # It has libroamlink_audio_c.so.0.
 set(CPACK_DEBIAN_AUDIO_PACKAGE_DEPENDS "${CPACK_DEBIAN_LIBRARY_PACKAGE_NAME} (= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS ${PROJECT_BINARY_DIR}/lib)
 

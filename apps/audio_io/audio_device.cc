@@ -236,8 +236,10 @@ class Speaker final : public AudioSink {
       const Duration lag = std::max(free_duration - to_duration(kPlaybackBlockSampleCount), {});
       // The capture of a frame, the default deadline and the playback buffer take all 150 ms from
       // mouth to ear, so the codec's delay counts toward the deadline.
-      return PlaybackBlock{std::chrono::steady_clock::now() - lag, kPlaybackBlockSampleCount,
-                           kCodecDelay};
+      return PlaybackBlock{{.start_time = std::chrono::steady_clock::now() - lag,
+                            .lookahead = to_duration(kPlaybackBlockSampleCount),
+                            .deadline_margin = kCodecDelay},
+                           kPlaybackBlockSampleCount};
     });
   }
 

@@ -6,6 +6,8 @@
 #include <system_error>
 #include <vector>
 
+#include "platform/io/clock.h"
+
 namespace roamlink {
 namespace {
 
@@ -149,7 +151,14 @@ Result<void> AudioEngine::play_blocks(const std::stop_token& stop_token) {
 
 bool AudioEngine::mix_calls(const PlaybackBlock& block, std::span<float> output) {
   const std::scoped_lock lock(mutex_);
-  mixer_.mix_samples(block.start_time, output, block.deadline_margin);
+  // The frames' times are on a clock that stops in a suspend.
+  if (suspend_detector_.detect_resume(compare_clock(CLOCK_MONOTONIC))) {
+    mixer_.remove_sources();
+  }
+  mixer_.mix_samples(block.timing, output);
+  while (const std::optional<AudioMixer::Report> report = mixer_.take_report()) {
+    callbacks_.handle_report(*report);
+  }
   return !mixer_.is_idle();
 }
 

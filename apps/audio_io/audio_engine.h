@@ -10,6 +10,7 @@
 
 #include "audio/audio_mixer.h"
 #include "audio_io/audio_stream.h"
+#include "platform/io/clock_monitors.h"
 
 namespace roamlink {
 
@@ -33,6 +34,7 @@ class AudioEngine {
     /// Reports that a device failed and will be opened again.
     std::function<void(const Error& error)> handle_device_loss;
     std::function<void(const std::string& message)> handle_warning;
+    std::function<void(const AudioMixer::Report& report)> handle_report;
   };
 
   AudioEngine(AudioChannel<AudioSource> source, AudioChannel<AudioSink> sink, Callbacks callbacks);
@@ -68,6 +70,7 @@ class AudioEngine {
   std::atomic<std::uint32_t> bitrate_ = kDefaultMaxSpeechBitrate;
   std::atomic<bool> is_recording_deferred_ = false;
   std::mutex mutex_;
+  SuspendDetector suspend_detector_;           // Guarded by `mutex_`.
   AudioMixer mixer_;                           // Guarded by `mutex_`.
   bool is_playing_ = sink_.stream != nullptr;  // Guarded by `mutex_`.
   std::optional<Error> playback_error_;

@@ -194,7 +194,7 @@ class FileSink final : public AudioSink {
   [[nodiscard]] bool replaces_file() const override { return replaces_file_; }
 
   Result<PlaybackBlock> wait_for_block() override {
-    return PlaybackBlock{clock_.wait_for_frame_end() - kFrameDuration, kFrameSampleCount};
+    return PlaybackBlock{{clock_.wait_for_frame_end() - kFrameDuration}, kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {

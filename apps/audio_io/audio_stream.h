@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "audio/playout_buffer.h"
 #include "audio/sample_format.h"
 #include "roamlink/error.h"
 #include "roamlink/types.h"
@@ -49,9 +50,8 @@ class AudioSource : public AudioStream {
 };
 
 struct PlaybackBlock {
-  TimePoint start_time;  ///< Never in the future.
+  BlockTiming timing;  ///< It never starts in the future.
   std::size_t sample_count = 0;
-  Duration deadline_margin{};  ///< No frame starts later than this before its deadline.
 };
 
 /// A speaker, an RTP stream or a file that is recorded in real time. Used by one thread.

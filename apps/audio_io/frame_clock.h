@@ -12,9 +12,13 @@ class FrameClock {
  public:
   void set_start_time(TimePoint time) { end_time_ = time; }
 
-  TimePoint wait_for_frame_end() {
+  /// If the frame has ended over `max_lag` ago, continues with the latest frame that has ended.
+  TimePoint wait_for_frame_end(Duration max_lag = Duration::max()) {
     end_time_ = end_time_.value_or(std::chrono::steady_clock::now()) + kFrameDuration;
     std::this_thread::sleep_until(*end_time_);
+    if (const Duration lag = std::chrono::steady_clock::now() - *end_time_; lag > max_lag) {
+      *end_time_ += lag - lag % kFrameDuration;
+    }
     return *end_time_;
   }
 

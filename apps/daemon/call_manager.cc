@@ -72,6 +72,11 @@ void CallManager::disconnect_groups() {
   for (const auto& conversation : conversations_) {
     conversation->disconnect_groups();
   }
+  for (const auto& [call, deferred] : std::exchange(deferred_calls_, {})) {
+    if (std::get<IncomingCallEvent>(deferred.front()).is_group) {
+      (void)context_.endpoint.get_group_call(call).disconnect();
+    }
+  }
   // Endpoint::poll_event would take transfer failures, which must repeat at the next start.
   BlockingEventQueue& events =
       EndpointDriver::get_driver(context_.endpoint).get_core().get_events();
@@ -98,12 +103,24 @@ std::shared_ptr<Conversation> CallManager::find_conversation(CallId call) {
 
 template <typename SpecificEvent>
 void CallManager::route_event(const SpecificEvent& event) {
+  if (const auto deferred = deferred_calls_.find(event.call); deferred != deferred_calls_.end()) {
+    deferred->second.emplace_back(event);
+    return;
+  }
   if (const auto conversation = find_conversation(event.call)) {
     conversation->handle_event(event);
   }
   if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent>) {
     routes_.erase(event.call);
     remove_finished_conversations();
+  }
+  if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent> ||
+                std::is_same_v<SpecificEvent, GroupMemberEvent>) {
+    for (const auto& [call, events] : std::exchange(deferred_calls_, {})) {
+      for (const Event& deferred : events) {
+        handle_event(deferred);
+      }
+    }
   }
 }
 
@@ -137,9 +154,29 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
   }
 }
 
+bool CallManager::is_ending(const RtpStream& stream) const {
+  const auto read_state = [&](EndpointCore& core, TimePoint /*now*/) -> Result<bool> {
+    return core.is_call_ending(stream.call, stream.peer);
+  };
+  const auto conversation = stream.conversation.lock();
+  return conversation && conversation->has_call(stream.call) &&
+         EndpointDriver::get_driver(context_.endpoint)
+             .get_core()
+             .read_core(read_state)
+             .value_or(false);
+}
+
 void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
-  const auto stream = std::ranges::find_if(
-      rtp_streams_, [](const RtpStream& each) { return each.conversation.expired(); });
+  // A call can overtake the end of its peer's previous one, whose stream it should take.
+  const auto stream = std::ranges::find_if(rtp_streams_, [&](const RtpStream& each) {
+    return each.conversation.expired() || (each.peer == call.peer && is_ending(each));
+  });
+  if (stream == rtp_streams_.end()
+          ? std::ranges::any_of(rtp_streams_, std::bind_front(&CallManager::is_ending, this))
+          : !stream->conversation.expired()) {
+    deferred_calls_[call.call].emplace_back(call);
+    return;
+  }
   if (stream == rtp_streams_.end()) {
     emit_(make_warning_event(
         fmt::format("declined a call from {}: every stream of --rtp-bridge has a call; raise "
@@ -153,8 +190,9 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
   ConversationOptions options{.media = options_.answer_media,
                               .is_receive_only = options_.allowed_callers.empty()};
   options.media.rtp_port = stream->port;
+  stream->port->revoke_streams();
   const auto conversation = create_conversation(std::move(options), emit_);
-  stream->conversation = conversation;
+  *stream = {stream->port, conversation, call.call, call.peer};
   conversation->add_incoming_call(call);
   const std::string listen = stream->port->get_addresses().listen.to_string();
   const std::string forward = stream->port->get_addresses().forward.to_string();
@@ -171,8 +209,9 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
 std::shared_ptr<Conversation> CallManager::select_conversation(const IncomingCallEvent& call) {
   if (!uses_audio(options_) && options_.answer_media.udp_bridge.empty()) {
     const auto crew_call = std::ranges::find_if(conversations_, [&](const auto& candidate) {
-      return candidate->can_merge(call.peer, call.options.label) &&
-             (candidate->has_media() || !permanent_conversation_);
+      return candidate->can_answer_bridge(call) ||
+             (candidate->can_merge(call.peer, call.options.label) &&
+              (candidate->has_media() || !permanent_conversation_));
     });
     return crew_call != conversations_.end() ? *crew_call : permanent_conversation_;
   }

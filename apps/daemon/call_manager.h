@@ -41,6 +41,8 @@ class CallManager {
   struct RtpStream {
     std::shared_ptr<RtpPort> port;
     std::weak_ptr<Conversation> conversation;  ///< Expired while the stream is free.
+    CallId call{};
+    std::string peer;
   };
 
   template <typename SpecificEvent>
@@ -48,8 +50,10 @@ class CallManager {
   /// Returns null for a call with no Conversation.
   [[nodiscard]] std::shared_ptr<Conversation> find_conversation(CallId call);
   void answer_call(const IncomingCallEvent& call);
-  /// Gives the call the first free stream of the RTP bridge, or declines it.
+  /// Gives the call the first free stream of the RTP bridge, defers it, or declines it.
   void answer_rtp_call(const IncomingCallEvent& call);
+  /// Returns whether `stream` has a call that is about to end.
+  [[nodiscard]] bool is_ending(const RtpStream& stream) const;
   /// Returns null if the call must be declined.
   [[nodiscard]] std::shared_ptr<Conversation> select_conversation(const IncomingCallEvent& call);
   std::shared_ptr<Conversation> create_conversation(ConversationOptions options, EventSink emit);
@@ -66,6 +70,8 @@ class CallManager {
   /// Serves all answered calls if their Media is an audio device, which is open only during calls.
   std::weak_ptr<Conversation> device_conversation_;
   std::vector<RtpStream> rtp_streams_;
+  /// The events of each call that waits for the stream of an ending one, from its first.
+  std::map<CallId, std::vector<Event>> deferred_calls_;
 };
 
 }  // namespace roamlink

@@ -11,6 +11,7 @@
 #include "audio/opus_codec.h"
 #include "daemon/bridge_socket.h"
 #include "platform/control/protocol.h"
+#include "platform/driver/endpoint_driver.h"
 #include "platform/io/clock.h"
 #include "platform/state/file_io.h"
 
@@ -292,6 +293,11 @@ bool Conversation::can_merge(const std::string& peer, std::string_view label) co
          std::ranges::count(options_.peers, peer) > 0;
 }
 
+bool Conversation::can_answer_bridge(const IncomingCallEvent& call) const {
+  return !is_ending_ && answers_bridges() && !call.is_group && call.options.label == kBridgeLabel &&
+         std::ranges::count(options_.peers, call.peer) > 0;
+}
+
 void Conversation::adopt_call(CallId call, const Member& member) {
   members_[call] = member;
   if (!is_other_group(call)) {
@@ -489,8 +495,10 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
     // The audio mixer removes copies itself, because it can choose among them until their playout.
     // A caller's bridge feeds no other call.
     const bool is_caller_bridge = member.label == kBridgeLabel && frame->speaker == member.peer;
-    if (member.is_group && !options_.media.udp_bridge.empty() && !is_caller_bridge &&
-        !copy_filter_.admit_frame(event.call, *frame, take_time)) {
+    const bool may_be_copy =
+        answers_bridges() ||
+        (member.is_group && !options_.media.udp_bridge.empty() && !is_caller_bridge);
+    if (may_be_copy && !copy_filter_.admit_frame(event.call, *frame, take_time)) {
       continue;
     }
     if (media_) {
@@ -507,12 +515,10 @@ void Conversation::handle_event(const FrameReadyEvent& event) {
 bool Conversation::check_frame_format(CallId call, const Frame& frame) {
   Member& member = members_.at(call);
   FrameFormatChecker& checker = member.formats[frame.speaker];
-  if (checker.get_foreign_format()) {
-    return false;
-  }
+  const bool was_foreign = checker.get_foreign_format().has_value();
   const bool is_playable = checker.check_frame(frame.payload);
   const std::optional<ForeignFormat> format = checker.get_foreign_format();
-  if (!format) {
+  if (!format || was_foreign) {
     return is_playable;
   }
   if (member.is_outgoing && member.is_group) {
@@ -758,7 +764,8 @@ bool Conversation::has_outgoing_call(const std::string& peer) const {
 }
 
 bool Conversation::sends_to(CallId call, const Member& member) const {
-  if (is_ending_ || member.is_outgoing || !is_outgoing()) {
+  // The peer's bridge may have only its own call, because its `up` has answered this device's.
+  if (is_ending_ || member.is_outgoing || !is_outgoing() || answers_bridges()) {
     return !is_ending_;
   }
   // A merged call only receives while this device has its own call to the same peer.
@@ -830,6 +837,17 @@ void Conversation::send_frame(ByteView payload, FrameOptions options) {
     }
   }
   update_bitrate();
+}
+
+void Conversation::handle_playout_report(const PlayoutReport& report) {
+  if (!has_call(report.call)) {
+    return;  // The conversation that has the call reports on it.
+  }
+  EndpointDriver::get_driver(context_.endpoint)
+      .get_core()
+      .update_core([&](EndpointCore& core, TimePoint /*now*/) {
+        core.report_playout(report.call, report.speaker, report.margin, report.late_frame_count);
+      });
 }
 
 void Conversation::handle_input_end() {

@@ -83,6 +83,9 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   [[nodiscard]] bool has_call(CallId call) const { return members_.contains(call); }
   /// Returns true if an incoming call is a peer's side of the same crew call.
   [[nodiscard]] bool can_merge(const std::string& peer, std::string_view label) const;
+  /// Returns true if `call` is a call of two from the bridge of a peer that this bridge calls, and
+  /// no `up` can answer it. This bridge then serves both calls.
+  [[nodiscard]] bool can_answer_bridge(const IncomingCallEvent& call) const;
   [[nodiscard]] bool has_media() const { return media_ != nullptr; }
   [[nodiscard]] bool is_ending() const { return is_ending_; }
   [[nodiscard]] bool is_finished() const {
@@ -110,11 +113,15 @@ class Conversation final : public std::enable_shared_from_this<Conversation>,
   };
 
   void send_frame(ByteView payload, FrameOptions options) override;
+  void handle_playout_report(const PlayoutReport& report) override;
   void handle_input_end() override;
   void handle_media_warning(const std::string& message) override;
   void handle_media_error(const Error& error) override;
 
   [[nodiscard]] bool is_outgoing() const { return !options_.peers.empty(); }
+  [[nodiscard]] bool answers_bridges() const {
+    return is_outgoing() && !options_.media.udp_bridge.empty() && release_target_.expired();
+  }
   [[nodiscard]] bool uses_files() const {
     return !options_.media.input_path.empty() || !options_.media.output_path.empty();
   }

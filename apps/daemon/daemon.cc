@@ -12,6 +12,7 @@
 #include "platform/driver/endpoint_driver.h"
 #include "platform/io/clock.h"
 #include "platform/state/file_io.h"
+#include "platform/transfer_storage/posix_file_system.h"
 
 namespace roamlink {
 namespace {
@@ -31,6 +32,16 @@ Result<void> prepare_output_directory(const std::string& directory, std::string_
     }
     return {};
   });
+}
+
+bool is_receive_mount_missing(Endpoint& endpoint) {
+  PosixFileSystem file_system;
+  return EndpointDriver::get_driver(endpoint)
+      .get_core()
+      .read_core([&](EndpointCore& core, TimePoint /*now*/) -> Result<bool> {
+        return core.get_transfers().is_receive_mount_missing(file_system);
+      })
+      .value_or(false);
 }
 
 /// Creates an empty file if `path` is set, so that an unwritable path is reported at once.
@@ -82,16 +93,19 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
 Result<std::unique_ptr<Daemon>> Daemon::start(const DaemonOptions& options, FileDescriptor lock,
                                               FileDescriptor owner_socket) {
   raise_descriptor_limit();  // Each attached `call` needs two or three.
-  Result<AnswerMedia> media =
-      prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir")
-          .and_then(
-              [&] { return prepare_output_directory(options.record_directory, "--record-dir"); })
-          .and_then([&] { return prepare_trace_file(options.trace_path); })
-          .and_then([&] { return prepare_answer_media(options); });
+  const Result<void> receive_directory =
+      prepare_output_directory(options.endpoint.transfer.receive_directory, "--receive-dir");
+  Result<AnswerMedia> media = prepare_output_directory(options.record_directory, "--record-dir")
+                                  .and_then([&] { return prepare_trace_file(options.trace_path); })
+                                  .and_then([&] { return prepare_answer_media(options); });
   if (!media) {
     return tl::unexpected(media.error());
   }
   Result<Endpoint> endpoint = open_endpoint(options);
+  // Only the Endpoint knows whether the directory waits for a mount.
+  if (!receive_directory && !(endpoint && is_receive_mount_missing(*endpoint))) {
+    return tl::unexpected(receive_directory.error());
+  }
   if (!endpoint) {
     return tl::unexpected(endpoint.error());
   }

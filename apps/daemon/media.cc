@@ -7,6 +7,7 @@
 #include "audio_io/audio_file.h"
 #include "daemon/rtp_bridge.h"
 #include "daemon/udp_bridge.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
@@ -29,7 +30,8 @@ class AudioMedia final : public Media {
                 {.send_packet = std::bind_front(&AudioMedia::post_packet, this),
                  .handle_error = std::bind_front(&AudioMedia::post_error, this),
                  .handle_device_loss = std::bind_front(&AudioMedia::post_device_loss, this),
-                 .handle_warning = std::bind_front(&AudioMedia::post_warning, this)}) {}
+                 .handle_warning = std::bind_front(&AudioMedia::post_warning, this),
+                 .handle_report = std::bind_front(&AudioMedia::post_report, this)}) {}
 
   void start(EventLoop& loop, MediaObserver& observer, TimePoint start_time) override {
     loop_ = &loop;
@@ -37,7 +39,8 @@ class AudioMedia final : public Media {
     for (const std::string& warning : warnings_) {
       observer.handle_media_warning(warning);
     }
-    engine_.start_playback(start_time);
+    // The loop's clock is ahead of the engine's by the time that the system was suspended.
+    engine_.start_playback(std::chrono::steady_clock::now() - (read_clock() - start_time));
     if (is_source_live_) {
       engine_.start_capture();
     }
@@ -77,6 +80,13 @@ class AudioMedia final : public Media {
       if (frame.is_last) {
         target.handle_input_end();
       }
+    });
+  }
+
+  void post_report(const AudioMixer::Report& report) {
+    post_to_observer([report](MediaObserver& target) {
+      target.handle_playout_report(
+          {report.source.call, report.source.name, report.margin, report.late_frame_count});
     });
   }
 

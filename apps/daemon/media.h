@@ -5,6 +5,7 @@
 #include <string>
 
 #include "daemon/media_options.h"
+#include "platform/driver/playout.h"
 #include "platform/io/event_loop.h"
 #include "roamlink/call.h"
 
@@ -15,6 +16,7 @@ class MediaObserver {
  public:
   virtual ~MediaObserver() = default;
   virtual void send_frame(ByteView payload, FrameOptions options) = 0;
+  virtual void handle_playout_report(const PlayoutReport& report) = 0;
   virtual void handle_input_end() = 0;
   virtual void handle_media_warning(const std::string& message) = 0;
   virtual void handle_media_error(const Error& error) = 0;

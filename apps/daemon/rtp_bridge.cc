@@ -27,6 +27,9 @@ constexpr std::uint32_t kOutputBitrate = 64'000;
 constexpr Duration kMaxPollDuration = milliseconds(20);
 /// A datagram that has waited longer, because this process was stalled, is not played late.
 constexpr Duration kMaxDatagramAge = milliseconds(100);
+/// Packets that are missed by more, because this process was stalled, are omitted: a burst of them
+/// would stay in the receiver's buffer as delay.
+constexpr Duration kMaxPacketLag = milliseconds(140);
 /// The previous call plays its frames for at most one deadline.
 constexpr Duration kReleaseTimeout = kMaxFrameDeadline + std::chrono::seconds(1);
 
@@ -38,14 +41,13 @@ class RtpPort::Source final : public AudioSource {
       : port_(std::move(port)), receiver_(port_->first_header_.payload_type) {}
 
   Result<CapturedFrame> read_frame(std::span<float> samples) override {
-    RtpJitterBuffer& buffer = receiver_.get_buffer();
     read_datagrams();
     const TimePoint now = steady_clock::now();
-    if (const auto frame = buffer.take_frame(samples, now)) {
+    if (const auto frame = receiver_.take_frame(samples, now)) {
       return CapturedFrame{.end_time = frame->end_time, .ends_talkspurt = frame->ends_talkspurt};
     }
     const timespec timeout =
-        to_timespec(std::clamp(buffer.get_next_timeout(now), now, now + kMaxPollDuration) - now);
+        to_timespec(std::clamp(receiver_.get_next_timeout(now), now, now + kMaxPollDuration) - now);
     pollfd request{.fd = port_->socket_.get_descriptor(), .events = POLLIN};
     ppoll(&request, 1, &timeout, nullptr);
     return CapturedFrame{.has_samples = false};
@@ -58,12 +60,13 @@ class RtpPort::Source final : public AudioSource {
       if (!size) {
         return;
       }
+      const Duration age = port_->socket_.read_datagram_age();
+      const TimePoint arrival_time = steady_clock::now() - age;
       // A datagram from before the call was meant for another one.
-      if (port_->socket_.read_datagram_age() >
-          std::min(kMaxDatagramAge, steady_clock::now() - start_time_)) {
+      if (age > kMaxDatagramAge || arrival_time < start_time_) {
         continue;
       }
-      const auto cause = receiver_.add_datagram(ByteView(datagram_).first(*size));
+      const auto cause = receiver_.add_datagram(ByteView(datagram_).first(*size), arrival_time);
       if (cause && std::has_single_bit(++drop_counts_[*cause])) {
         report_warning(fmt::format("dropped a datagram at {} of --rtp-bridge ({} so far): {}",
                                    port_->get_addresses().listen.to_string(), drop_counts_[*cause],
@@ -84,11 +87,15 @@ class RtpPort::Sink final : public AudioSink {
   explicit Sink(std::shared_ptr<RtpPort> port) : port_(std::move(port)) {}
 
   Result<PlaybackBlock> wait_for_block() override {
-    block_time_ = clock_.wait_for_frame_end();
-    return PlaybackBlock{block_time_, kFrameSampleCount};
+    block_time_ = clock_.wait_for_frame_end(kMaxPacketLag);
+    return PlaybackBlock{{.start_time = steady_clock::now(), .lookahead = kFrameDuration},
+                         kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {
+    if (port_->is_revoked_) {
+      return make_error(ErrorCode::kClosed, "another call has taken the RTP stream");
+    }
     RtpHeader header = port_->first_header_;
     header.has_marker = std::exchange(is_first_, false);
     header.sequence += port_->sent_count_++;
@@ -175,6 +182,7 @@ Result<RtpPort::Streams> RtpPort::open_streams() {
                                   get_addresses().listen.to_string()));
   }
   has_streams_ = true;
+  is_revoked_ = false;
   lock.unlock();
   const std::shared_ptr<RtpPort> lease(this, [owner = shared_from_this()](RtpPort* port) {
     const std::scoped_lock release_lock(port->mutex_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -31,7 +32,9 @@ class RtpPort : public std::enable_shared_from_this<RtpPort> {
 
   RtpPort(BridgeSocket socket, std::uint8_t payload_type);
 
-  /// Blocks until the previous call has played its last frames and destroyed its streams.
+  /// Makes the previous call discard the frames that it has not played.
+  void revoke_streams() { is_revoked_ = true; }
+  /// Blocks until the previous call has destroyed its streams.
   [[nodiscard]] Result<Streams> open_streams();
   [[nodiscard]] const BridgeAddresses& get_addresses() const { return socket_.get_addresses(); }
   [[nodiscard]] std::uint32_t get_ssrc() const { return first_header_.ssrc; }
@@ -44,6 +47,7 @@ class RtpPort : public std::enable_shared_from_this<RtpPort> {
   RtpHeader first_header_;  ///< The header that a packet at `open_time_` would have had.
   TimePoint open_time_ = std::chrono::steady_clock::now();
   std::uint16_t sent_count_ = 0;  ///< Used only by the current Sink.
+  std::atomic<bool> is_revoked_ = false;
   std::mutex mutex_;
   std::condition_variable is_released_;
   bool has_streams_ = false;  // Guarded by `mutex_`.

@@ -42,9 +42,13 @@ void record_failure(const CancelOptions& options, const std::string& message,
   }
 }
 
-/// Returns whether a cancellation that ends with `reason` may be too late. Only a delivered file is
+/// Returns whether a cancellation that ends with `event` may be too late. Only a delivered file is
 /// still compared with its source.
-bool may_be_delivered(std::string_view reason) {
+bool may_be_delivered(const Json& event) {
+  const std::string reason = event.value("reason", "");
+  if (event.value("direction", "") == "incoming") {
+    return reason == to_string(TransferFailure::kReceiverIoError);
+  }
   return reason == to_string(TransferFailure::kPeerUnreachable) ||
          reason == to_string(TransferFailure::kSourceChanged) ||
          reason == to_string(TransferFailure::kSourceUnreadable);
@@ -65,7 +69,7 @@ Result<void> wait_for_cancellations(DeviceSession& session, const CancelOptions&
           fmt::format("{} cancellations are unconfirmed; check 'roamlink status'", ids.size()));
       break;
     }
-    if (may_be_delivered(event->value("reason", "")) && ids.erase(id) > 0) {
+    if (may_be_delivered(*event) && ids.erase(id) > 0) {
       record_failure(options, event->at("message"), failures);
     } else if (name == "transfer_failed" && ids.erase(id) > 0) {
       print_event(options.device.is_json,

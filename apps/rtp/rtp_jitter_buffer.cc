@@ -21,18 +21,25 @@ constexpr std::int64_t kFrameSize = kFrameSampleCount;
 /// Senders round their timestamps, and Opus conceals multiples of this, which is 2.5 ms.
 constexpr std::int64_t kMinGapSize = kFrameSize / 8;
 constexpr std::int64_t kMaxConcealedCount = SampleCount(kMaxConcealedDuration).count();
-/// ffmpeg sends up to 0.5 s at once.
-constexpr std::int64_t kMaxQueuedCount = SampleCount(std::chrono::seconds(3)).count();
 /// Samples that stay queued for this many frames are no burst.
 constexpr int kExcessWindowFrameCount = 100;
 constexpr float kMaxQuietLevel = 0.02F;
 
 }  // namespace
 
-bool RtpJitterBuffer::is_in_sequence(std::uint16_t sequence) const {
+bool is_sequence_jump(std::int64_t step) { return step < -kMaxRtpMisorder || step > kMaxDropout; }
+
+std::int64_t RtpJitterBuffer::get_step(std::uint16_t sequence) const {
   const std::int64_t newest = newest_sequence_.value_or(sequence);
-  const std::int64_t step = expand_truncated(sequence, 16, newest) - newest;
-  return step >= (is_idle() ? 0 : -kMaxRtpMisorder) && step <= kMaxDropout;
+  return expand_truncated(sequence, 16, newest) - newest;
+}
+
+bool RtpJitterBuffer::is_in_sequence(std::uint16_t sequence) const {
+  return !is_sequence_jump(get_step(sequence));
+}
+
+bool RtpJitterBuffer::is_exhausted(TimePoint now) const {
+  return packets_.empty() && (!talkspurt_ || now >= due_time_ + kMaxHold);
 }
 
 bool RtpJitterBuffer::add_packet(OpusRtpPacket packet) {
@@ -73,13 +80,15 @@ std::optional<RtpJitterBuffer::FrameInfo> RtpJitterBuffer::take_frame(std::span<
     return std::nullopt;
   }
   if (!talkspurt_) {
-    talkspurt_ = {.clock = SampleClock(2 * kMaxHold)};
-    due_time_ = now;
+    talkspurt_ = {.clock = SampleClock(2 * kMaxHold, /*max_jitter=*/2 * kMaxHold)};
+    due_time_ = std::max(due_time_, packets_.begin()->second.arrival_time);
   }
   Talkspurt& talkspurt = *talkspurt_;
+  TimePoint completion_time = due_time_;
   while (talkspurt.samples.size() < kFrameSampleCount) {
     const std::int64_t gap = measure_gap(talkspurt).value_or(kFrameSize);
     if (gap < kMinGapSize) {
+      completion_time = std::max(completion_time, packets_.begin()->second.arrival_time);
       decode_packet(talkspurt);
     } else if (now < due_time_ + kMaxHold) {
       return std::nullopt;
@@ -98,7 +107,8 @@ std::optional<RtpJitterBuffer::FrameInfo> RtpJitterBuffer::take_frame(std::span<
 
   // The clock moves the frames to a later time if all of them had to wait.
   const FrameInfo frame{
-      .end_time = talkspurt.clock.date_block(kFrameDuration, now - kFrameDuration) + kFrameDuration,
+      .end_time = talkspurt.clock.date_block(kFrameDuration, completion_time - kFrameDuration) +
+                  kFrameDuration,
       .ends_talkspurt = talkspurt.concealed_count >= kMaxConcealedCount};
   due_time_ = frame.end_time + kFrameDuration;
   if (frame.ends_talkspurt) {
@@ -108,11 +118,18 @@ std::optional<RtpJitterBuffer::FrameInfo> RtpJitterBuffer::take_frame(std::span<
 }
 
 std::optional<std::int64_t> RtpJitterBuffer::measure_gap(const Talkspurt& talkspurt) const {
-  if (packets_.empty()) {
+  if (packets_.empty() || packets_.begin()->second.arrival_time > due_time_ + kMaxHold) {
     return std::nullopt;
   }
-  const std::uint32_t timestamp = packets_.begin()->second.timestamp;
-  return static_cast<std::int32_t>(timestamp - talkspurt.next_timestamp.value_or(timestamp)) -
+  const auto& [sequence, packet] = *packets_.begin();
+  // Without a lost packet, a gap is a pause, which has passed in real time, or an error of the
+  // sender's clock. Concealing it would add delay, as would concealing before a packet that has
+  // waited for longer than its lost predecessors could take.
+  if (sequence == played_sequence_ + 1 || due_time_ - packet.arrival_time >= kMaxHold) {
+    return 0;
+  }
+  return static_cast<std::int32_t>(packet.timestamp -
+                                   talkspurt.next_timestamp.value_or(packet.timestamp)) -
          talkspurt.concealed_count;
 }
 

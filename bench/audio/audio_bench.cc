@@ -50,7 +50,7 @@ void measure_mixing(benchmark::State& state) {
       mixer.add_frame({std::to_string(index), CallId{}}, kDefaultFrameDeadline,
                       {sequence, now, packet});
     }
-    mixer.mix_samples(now, output);
+    mixer.mix_samples({now}, output);
   }
 }
 

@@ -1,2 +1,1 @@
 roamlink_add_benchmark(endpoint roamlink_endpoint roamlink_virtual_storage)
-roamlink_add_v2_program(endpoint_v2_bench endpoint_bench)

@@ -26,13 +26,12 @@ Bytes exchange_datagram(UdpSocket& socket, const SocketAddress& relay, ByteView 
 
 class RoamlinkProtocol : public RelayProtocol {
  public:
-  RoamlinkProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret,
-                   std::uint64_t features = 0)
-      : relay_(relay), pool_secret_(pool_secret), features_(features) {}
+  RoamlinkProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret)
+      : relay_(relay), pool_secret_(pool_secret) {}
 
   void open_flow(Flow& flow, std::uint32_t index) override {
     const DeviceId device{mix_bits(index)};
-    flow.binding = {.device = device, .serial = index + 1, .features = features_};
+    flow.binding = {.device = device, .serial = index + 1, .features = kSupportedFeatures};
     flow.keys = derive_pool_keys(pool_secret_, flow.binding.serial, device);
     const Bytes challenge = exchange_datagram(flow.receiver, relay_, create_request(flow));
     const std::optional<RelayMessage> message = decode_relay_message(challenge);
@@ -61,8 +60,20 @@ class RoamlinkProtocol : public RelayProtocol {
         flow.keys.forwarding_key, buffer);
   }
 
- protected:
-  [[nodiscard]] const SocketAddress& get_relay() const { return relay_; }
+  ByteView unwrap_packet(Flow& flow, ByteView datagram) const override {
+    const std::optional<HopTrailer> trailer =
+        open_hop_trailer(datagram, flow.hop_key, flow.binding.link);
+    if (!trailer) return datagram;
+    if (trailer->fields.requests_report) {
+      DatagramBuffer buffer;
+      const LinkReport report{.binding = make_binding_id(flow.binding.device, flow.binding.link),
+                              .echo = trailer->fields.time,
+                              .status = {.level = 1},
+                              .bind_sequence = std::atomic_ref(flow.binding.sequence)};
+      flow.receiver.send_datagram(relay_, seal_link_report(report, flow.hop_key, buffer));
+    }
+    return datagram.first(datagram.size() - kHopTrailerSize);
+  }
 
  private:
   ByteView create_request(Flow& flow) {
@@ -73,14 +84,13 @@ class RoamlinkProtocol : public RelayProtocol {
 
   SocketAddress relay_;
   SymmetricKey pool_secret_;
-  std::uint64_t features_;
   DatagramBuffer buffer_{};
 };
 
 class HopProtocol final : public RoamlinkProtocol {
  public:
   HopProtocol(const SocketAddress& relay, const SymmetricKey& pool_secret, Duration packet_interval)
-      : RoamlinkProtocol(relay, pool_secret, kHopFeature), packet_interval_(packet_interval) {}
+      : RoamlinkProtocol(relay, pool_secret), packet_interval_(packet_interval) {}
 
   ByteView wrap_packet(Flow& flow, ByteView packet, DatagramBuffer& buffer) const override {
     if (!flow.id) {
@@ -101,21 +111,6 @@ class HopProtocol final : public RoamlinkProtocol {
                                   .fields = fields,
                                   .packet = packet},
                                  key, buffer, read_clock());
-  }
-
-  ByteView unwrap_packet(Flow& flow, ByteView datagram) const override {
-    const std::optional<HopTrailer> trailer =
-        open_hop_trailer(datagram, flow.hop_key, flow.binding.link);
-    if (!trailer) return datagram;
-    if (trailer->fields.requests_report) {
-      DatagramBuffer buffer;
-      const LinkReport report{.binding = make_binding_id(flow.binding.device, flow.binding.link),
-                              .echo = trailer->fields.time,
-                              .status = {.level = 1},
-                              .bind_sequence = std::atomic_ref(flow.binding.sequence)};
-      flow.receiver.send_datagram(get_relay(), seal_link_report(report, flow.hop_key, buffer));
-    }
-    return datagram.first(datagram.size() - kHopTrailerSize);
   }
 
  private:

@@ -37,10 +37,10 @@ class RelayProtocol {
   }
 };
 
+/// Forward requests. The receiver sends the link reports that the relay requests.
 [[nodiscard]] std::unique_ptr<RelayProtocol> create_roamlink_protocol(
     const SocketAddress& relay, const SymmetricKey& pool_secret);
-/// Short flow packets at `packet_interval`. Every second one requests a report, as in a call, and
-/// the receiver sends the link reports that the relay requests.
+/// Short flow packets at `packet_interval`. Every second one requests a report, as in a call.
 [[nodiscard]] std::unique_ptr<RelayProtocol> create_hop_protocol(const SocketAddress& relay,
                                                                  const SymmetricKey& pool_secret,
                                                                  Duration packet_interval);

@@ -14,7 +14,6 @@ MODES = {
     "single path with rescue": "redundancy_mode=single_path",
     "adaptive (default)": "redundancy_mode=adaptive",
     "full copies": "redundancy_mode=full_copies",
-    "sparse copies": "redundancy_mode=sparse_copies",
     "repeat previous": "redundancy_mode=repeat_previous",
     "always duplicate": "redundancy_mode=always_duplicate",
 }

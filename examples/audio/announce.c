@@ -5,17 +5,21 @@
 
 #define SAMPLE_RATE 16000
 #define MAX_SAMPLE_COUNT (60 * SAMPLE_RATE)
+#define DECLINE_TIMEOUT_US 1000000
 
-static bool wait_for_connection(roamlink_endpoint* endpoint) {
+/* Returns false if the call closes before it connects, or before `timeout_us` pass without an
+ * event. */
+static bool watch_call(roamlink_endpoint* endpoint, int64_t timeout_us) {
   const roamlink_event* event = NULL;
-  while (roamlink_wait_event(endpoint, ROAMLINK_NO_TIMEOUT, &event) == ROAMLINK_OK) {
+  roamlink_status status = ROAMLINK_OK;
+  while ((status = roamlink_wait_event(endpoint, timeout_us, &event)) == ROAMLINK_OK) {
     const roamlink_event_type type = event->type;
     if (type == ROAMLINK_EVENT_CALL_CLOSED) roamlink_set_last_error(event->reason);
     roamlink_free_event(event);
     if (type == ROAMLINK_EVENT_CALL_CONNECTED) return true;
-    if (type == ROAMLINK_EVENT_CALL_CLOSED) break;
+    if (type == ROAMLINK_EVENT_CALL_CLOSED) return false;
   }
-  return false;
+  return status == ROAMLINK_TIMEOUT;
 }
 
 int main(int argc, char** argv) {
@@ -38,8 +42,9 @@ int main(int argc, char** argv) {
       roamlink_open_endpoint(&endpoint_options, &endpoint) ||
       roamlink_create_audio_session(endpoint, &audio_options, &session) ||
       roamlink_open_call_with_options(endpoint, argv[1], &call_options, &call) ||
-      roamlink_add_audio_call(session, call, false) || !wait_for_connection(endpoint) ||
-      roamlink_write_samples(session, samples, sample_count) || roamlink_end_talkspurt(session);
+      roamlink_add_audio_call(session, call, false) || !watch_call(endpoint, ROAMLINK_NO_TIMEOUT) ||
+      roamlink_write_samples(session, samples, sample_count) || roamlink_end_talkspurt(session) ||
+      !watch_call(endpoint, DECLINE_TIMEOUT_US); /* A decline follows the connection. */
   if (has_failed) fprintf(stderr, "%s\n", roamlink_get_last_error());
   roamlink_free_audio_session(session);
   roamlink_free_endpoint(endpoint);

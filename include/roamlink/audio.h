@@ -16,8 +16,7 @@ class CallAudio;
 
 /// One microphone and one loudspeaker for any number of calls of one Endpoint. Samples are mono.
 ///
-/// Thread-safe, and writing never delays reading. It may outlive the Endpoint. Each call has a
-/// thread that takes its frames.
+/// Thread-safe, and writing never delays reading. It may outlive the Endpoint. It starts no thread.
 class AudioSession {
  public:
   [[nodiscard]] static Result<AudioSession> create(const AudioOptions& options = {});

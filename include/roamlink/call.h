@@ -27,6 +27,8 @@ struct Frame {
   Duration deadline{};
   /// See `ReceivedFrame::ends_talkspurt`.
   bool ends_talkspurt = false;
+  /// See `ReceivedFrame::remaining_time`.
+  Duration remaining_time{};
 };
 
 /// A handle of a call. Thread-safe and cheap to copy. Destroying it does not close the call, and it

@@ -74,6 +74,8 @@ struct ReceivedFrame {
   /// A pause follows, which is no loss: the sender set `FrameOptions::ends_talkspurt`, or its path
   /// is too slow for the next frame. If the marked frame is lost, no other frame has the mark.
   bool ends_talkspurt = false;
+  /// For how much longer the frame is certain to be within `deadline`, whatever the error of `age`.
+  Duration remaining_time{};
 };
 
 struct CallStats {
@@ -83,7 +85,8 @@ struct CallStats {
   /// Copies sent in addition to each frame's first.
   std::uint64_t redundant_copy_count = 0;
   std::uint64_t delivered_frame_count = 0;
-  /// Frames of the peer that were skipped: lost, late, or not taken before their deadline.
+  /// Frames of the peer that were skipped: lost, late, or not taken before their deadline. A frame
+  /// that the audio library cannot start in time counts here, as a late copy and as delivered.
   std::uint64_t missed_frame_count = 0;
   /// Copies that were dropped because their deadline had passed.
   std::uint64_t late_copy_count = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -43,6 +44,9 @@ struct EndpointSettings {
   bool keeps_existing_record = false;
   std::function<bool(const std::string& name)> is_allowed_member;
   bool keeps_invitations = false;
+  /// The wall clock's time, if known. It orders the device's records after those of its lost or
+  /// replaced state directories, even if the pool has lost them too.
+  std::chrono::system_clock::time_point start_time;
 };
 
 /// The protocol state of one device. Performs no I/O and reads no clock. Not thread-safe.
@@ -86,6 +90,15 @@ class EndpointCore {
   Result<void> send_frame(CallId call, ByteView payload, FrameOptions options, TimePoint now);
   /// Returns the next frame whose deadline has not passed at `now`.
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame(CallId call, TimePoint now);
+  /// Reports on the playout of the frames from `speaker`, which only a group call needs. A frame
+  /// must be received `margin` before its deadline to start in time, so the speaker packs frames
+  /// only that far. `late_frame_count` received frames were dropped, and count as late.
+  void report_playout(CallId call, std::string_view speaker, Duration margin,
+                      std::uint32_t late_frame_count);
+  /// Returns whether the call has ended, or `peer` has hung up and only its last frames remain.
+  [[nodiscard]] bool is_call_ending(CallId call, std::string_view peer) const;
+  /// Returns the peer of an open call of two devices, else an empty name.
+  [[nodiscard]] std::string_view get_call_peer(CallId call) const;
   /// Returns the bitrate, in bit/s, at which to encode the next frame; 0 if the call has no range.
   [[nodiscard]] Result<std::uint32_t> get_target_bitrate(CallId call, TimePoint now) const;
   Result<void> set_call_deadline(CallId call, Duration deadline, TimePoint now);

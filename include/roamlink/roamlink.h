@@ -167,6 +167,10 @@ typedef struct roamlink_frame {
   char speaker[ROAMLINK_MAX_NAME_SIZE + 1]; /* The sender in a group call, else empty. */
   int64_t deadline_us; /* The call's deadline, which either end may have changed. */
   bool ends_talkspurt; /* A pause follows, which is no loss. */
+  /* For a language runtime that may pause the thread before the call returns. On CLOCK_MONOTONIC:
+   * when `age_us` was measured, and after when the frame may be past its deadline. */
+  int64_t receive_time_us;
+  int64_t expiry_time_us;
 } roamlink_frame;
 
 typedef struct roamlink_call_stats {
@@ -234,6 +238,10 @@ roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call);
 roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call);
 /* Ends a call with the reason "unsupported_format" at both ends. Declines a group call. */
 roamlink_status roamlink_reject_call_format(roamlink_endpoint* endpoint, uint64_t call);
+/* Only for the audio library of the same release, whose internal object `playout` then takes the
+ * call's frames, or ceases to. */
+roamlink_status roamlink_set_call_playout(roamlink_endpoint* endpoint, uint64_t call, void* playout,
+                                          bool is_attached);
 
 /* Group calls. The functions of calls take them too. See roamlink/group_call.h. */
 

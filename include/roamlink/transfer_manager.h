@@ -144,6 +144,8 @@ class TransferManager {
   void confirm_failure(TransferId id, std::string_view message);
   /// Returns why the stored transfers cannot be loaded or were lost, or an empty string.
   [[nodiscard]] std::string get_storage_error() const;
+  /// Returns whether the receive directory is on a known mount that is missing. Blocks.
+  [[nodiscard]] bool is_receive_mount_missing(FileSystem& file_system) const;
 
  private:
   class Implementation;

@@ -40,6 +40,9 @@ class File {
   virtual Result<FileInfo> get_info() = 0;
   /// Makes the next reads of synced bytes come from the disk.
   virtual void drop_cache() {}
+  /// Keeps other processes from locking `size` bytes at `offset` exclusively, until the file is
+  /// closed. Fails if one has done so.
+  virtual Result<void> lock_shared(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return {}; }
 };
 
 enum class OpenMode : std::uint8_t {
@@ -74,6 +77,8 @@ class Directory {
   virtual Result<void> sync() = 0;
   /// Returns whether no file can be renamed between this directory and its parent.
   [[nodiscard]] virtual bool is_mount_point() = 0;
+  /// As FileSystem::get_mount_depth. Returns `std::nullopt` once its mount is detached.
+  virtual std::optional<std::uint16_t> get_mount_depth() { return std::nullopt; }
 };
 
 /// Blocking file operations. A change to a directory is durable only after `sync_directory`.

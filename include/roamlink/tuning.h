@@ -5,10 +5,10 @@
 namespace roamlink {
 
 /// How frames are sent while the active path works. Every mode rescues frames after a failure.
-/// journal/link-budget.md has the gap and the bytes of each.
+/// bench/sim/redundancy_bench.py measures the gap and the bytes of each.
 enum class RedundancyMode : std::uint8_t {
-  /// Copies frames to a standby that has spare budget, where a failure would otherwise cost more
-  /// than the gap target. A copy carries the frame's fallback payload if it has one.
+  /// Copies frames to a standby link that is neither full nor metered. A copy on a direct path
+  /// carries the frame's fallback payload if it has one.
   kAdaptive,
   /// Sends no copies. Saves bytes but lengthens gaps; for links that are billed by the byte.
   kSinglePath,
@@ -21,9 +21,6 @@ enum class RedundancyMode : std::uint8_t {
   /// As kAdaptive, but ignores fallback payloads. Costs more bytes; for applications that need the
   /// full quality in every copy.
   kFullCopies,
-  /// As kFullCopies, but copies one frame in `max_gap_frames` + 1. Saves bytes, but a failure
-  /// leaves chopped speech; for metered standby links.
-  kSparseCopies,
 };
 
 enum class FileCongestionControl : std::uint8_t {
@@ -37,17 +34,15 @@ enum class FileCongestionControl : std::uint8_t {
 /// Switches for experiments. The defaults are the best measured choice.
 struct Tuning {
   RedundancyMode redundancy_mode = RedundancyMode::kAdaptive;
-  /// In RedundancyMode::kAdaptive: the most consecutive frames that a path failure should cost.
+  /// In RedundancyMode::kAdaptive: the most consecutive frames that the failure of a path on a LAN
+  /// or mesh should cost.
   std::uint32_t max_gap_frames = 4;
-  /// Sends two frames per packet where the deadline allows, while links are congested or have just
-  /// changed. Turn off only to measure its gain; see journal/link-budget.md.
+  /// Sends up to three frames per packet where the deadline allows, while links are congested or
+  /// have just changed. Turn off only to measure its gain; see journal/second-core-scheduling.md.
   bool pairs_frames = true;
   /// Refuses whole talkspurts when a link cannot carry all at their minimum bitrate. Turn off only
-  /// to measure its gain; see journal/link-budget.md.
+  /// to measure its gain; see journal/second-core-scheduling.md.
   bool refuses_talkspurts = true;
-  /// Traffic that moves to a link starts at its minimum bitrate. Turn off only to measure its gain;
-  /// see journal/link-budget.md.
-  bool starts_low = true;
   /// A group call sends one packet for all listeners, which the pool copies. Turn off only to
   /// measure its gain; see journal/group-calls.md.
   bool uses_fan_out = true;

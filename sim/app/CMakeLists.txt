@@ -1,3 +1,2 @@
 add_executable(roamlink-sim main.cc run_command.cc fuzz_command.cc)
 target_link_libraries(roamlink-sim PRIVATE roamlink_sim_fuzz roamlink_sim_report)
-roamlink_add_v2_program(roamlink-sim-v2 roamlink-sim)

@@ -138,7 +138,7 @@ void ServerPartition::relay_datagram(const Datagram& datagram, Duration queue_de
         max_error);
   }
   relay_->handle_datagram({datagram.source, datagram.destination}, datagram.payload, read_clock(),
-                          queue_delay);
+                          queue_delay, read_clock() - queue_delay);
   const std::size_t packet_count = relay_tracker_.begin_input(datagram, now_);
   if (packet_count > 1)
     charge_relay(static_cast<int>(packet_count - 1) * pool_.relay_datagram_cost);

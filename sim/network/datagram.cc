@@ -138,7 +138,7 @@ ByteView find_peer_packet(ByteView payload) { return remove_headers(payload).pac
 std::uint64_t get_packet_key(ByteView packet) {
   std::uint64_t key = 0;
   const ByteView suffix = packet.last(std::min(packet.size(), sizeof(key)));
-  std::memcpy(&key, suffix.data(), suffix.size());
+  if (!suffix.empty()) std::memcpy(&key, suffix.data(), suffix.size());
   return key;
 }
 

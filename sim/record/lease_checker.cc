@@ -59,7 +59,6 @@ RunTime get_release_time(const DatagramOrigin& origin) {
 
 void LeaseChecker::observe_send(const Datagram& datagram, RunTime now) {
   const std::optional<BindRequest> request = find_relay_message<BindRequest>(datagram);
-  if (request && (request->features & kHopFeature) != 0) limits_all_paths_ = true;
   if (!request || request->route_proof == 0 || datagram.origin.is_from_gateway) return;
   const auto cookie = cookies_.find(to_underlying(request->cookie));
   if (cookie == cookies_.end()) return;
@@ -187,8 +186,7 @@ void LeaseChecker::check_stray_media(const Datagram& datagram, LeaseEvidence& ev
   // The paths' uplinks differ in delay, which neither the phone nor a relay can see alone.
   const Duration all_paths_duration =
       std::min(origin.send_time - start.send_time, release_time - start.release_time);
-  const Duration duration = std::max(release_time - evidence.first_stray_time,
-                                     limits_all_paths_ ? all_paths_duration : Duration{});
+  const Duration duration = std::max(release_time - evidence.first_stray_time, all_paths_duration);
   // The answers travel for about as long as the fastest packet did. Both terms are zero if no
   // packet has arrived.
   const Duration rtt =

@@ -74,8 +74,6 @@ class LeaseChecker {
   RunRecord& record_;
   ObserverRecord& observer_record_;
   absl::flat_hash_map<std::uint64_t, LeaseEvidence> evidence_;
-  /// A phone has listed `kHopFeature`. The first call core meets only the limit of each path.
-  bool limits_all_paths_ = false;
   std::map<StrayKey, StrayStart> stray_starts_;
   absl::flat_hash_map<std::uint64_t, IssuedCookie> cookies_;
   RunTime sweep_time_{};

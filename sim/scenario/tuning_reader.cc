@@ -3,14 +3,12 @@
 namespace roamlink::sim {
 
 void read_tuning(TableReader& reader, Tuning& tuning, InjectedDefects& defects) {
-  constexpr std::array<std::string_view, 6> kRedundancyModeNames = {
-      "adaptive",        "single_path", "always_duplicate",
-      "repeat_previous", "full_copies", "sparse_copies"};
+  constexpr std::array<std::string_view, 5> kRedundancyModeNames = {
+      "adaptive", "single_path", "always_duplicate", "repeat_previous", "full_copies"};
   reader.read_choice("redundancy_mode", tuning.redundancy_mode, kRedundancyModeNames);
   reader.read("max_gap_frames", tuning.max_gap_frames);
   reader.read("pairs_frames", tuning.pairs_frames);
   reader.read("refuses_talkspurts", tuning.refuses_talkspurts);
-  reader.read("starts_low", tuning.starts_low);
   reader.read("uses_fan_out", tuning.uses_fan_out);
   reader.read("checks_all_pairs", defects.checks_all_pairs);
   reader.read("waits_for_registry", defects.waits_for_registry);

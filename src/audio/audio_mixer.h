@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -13,13 +14,28 @@ namespace roamlink {
 /// Mixes the frames of any number of speakers. Reads no clock. Not thread-safe.
 class AudioMixer {
  public:
-  /// A device's name, which is empty if it is unknown, and the call on which it speaks.
-  using Source = std::pair<std::string, CallId>;
+  /// A device, and the call on which it speaks.
+  struct Source {
+    std::string name;
+    CallId call{};
+    bool is_group = false;
 
-  /// A frame that one named device sends on several calls is played once.
+    auto operator<=>(const Source& other) const = default;
+  };
+
+  /// See EndpointCore::report_playout.
+  struct Report {
+    Source source;
+    Duration margin{};
+    std::uint32_t late_frame_count = 0;
+  };
+
+  /// A frame that one device sends on several calls is played once.
   void add_frame(const Source& source, Duration deadline, EncodedFrame frame);
   /// Overwrites `output`. See PlayoutBuffer::mix_samples.
-  void mix_samples(TimePoint start_time, std::span<float> output, Duration deadline_margin = {});
+  void mix_samples(const BlockTiming& timing, std::span<float> output);
+  /// A source has a report once its talkspurt has begun, and after each late frame.
+  [[nodiscard]] std::optional<Report> take_report();
   void remove_call(CallId call);
   void remove_sources() { buffers_.clear(); }
   /// Returns the sources whose audio remains to be played.
@@ -31,6 +47,8 @@ class AudioMixer {
   bool select_copy(const Source& source, Duration deadline, const EncodedFrame& frame);
 
   std::map<Source, PlayoutBuffer> buffers_;
+  std::map<Source, std::uint32_t> unreported_late_counts_;
+  Duration margin_{};
 };
 
 }  // namespace roamlink

@@ -23,7 +23,8 @@ enum class ForeignFormat : std::uint8_t { kRtp, kUnknown };
 /// predecessors agree with it.
 class FrameFormatChecker {
  public:
-  /// Returns whether `payload` may be decoded. Always false once the format is foreign.
+  /// Returns whether `payload` may be decoded. A foreign format lasts until 16 consecutive frames
+  /// are Opus packets of one duration.
   [[nodiscard]] bool check_frame(ByteView payload);
   [[nodiscard]] std::optional<ForeignFormat> get_foreign_format() const { return foreign_format_; }
 
@@ -38,7 +39,7 @@ class FrameFormatChecker {
   std::deque<RtpHeader> rtp_headers_;
   std::bitset<kWindowSize> malformed_frames_;  ///< Bit 0 is the newest frame.
   std::optional<Duration> last_duration_;
-  std::size_t equal_duration_count_ = 0;  ///< Of the frames before the newest.
+  std::size_t equal_duration_count_ = 0;  ///< Of the frames before the newest, unless it is RTP.
 };
 
 }  // namespace roamlink

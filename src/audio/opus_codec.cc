@@ -53,10 +53,12 @@ std::optional<Duration> parse_opus_duration(ByteView packet) {
 }
 
 SpeechDecoder::SpeechDecoder()
-    : decoder_(opus_decoder_create(kSampleRate, 1, nullptr), opus_decoder_destroy) {
-  if (!decoder_) {
-    throw std::bad_alloc();
-  }
+    : state_(static_cast<std::size_t>(opus_decoder_get_size(1)) / sizeof(std::max_align_t) + 1) {
+  opus_decoder_init(get_decoder(), kSampleRate, 1);
+}
+
+OpusDecoder* SpeechDecoder::get_decoder() {
+  return reinterpret_cast<OpusDecoder*>(state_.data());  // NOLINT(*-reinterpret-cast)
 }
 
 std::vector<float> SpeechDecoder::decode_frame(ByteView packet) {
@@ -65,7 +67,7 @@ std::vector<float> SpeechDecoder::decode_frame(ByteView packet) {
   }
   std::vector<float> samples(kMaxPacketSampleCount);
   const int sample_count =
-      opus_decode_float(decoder_.get(), packet.data(), static_cast<int>(packet.size()),
+      opus_decode_float(get_decoder(), packet.data(), static_cast<int>(packet.size()),
                         samples.data(), static_cast<int>(samples.size()), /*decode_fec=*/0);
   if (sample_count <= 0) {
     return conceal_frame();
@@ -76,8 +78,8 @@ std::vector<float> SpeechDecoder::decode_frame(ByteView packet) {
 
 std::vector<float> SpeechDecoder::conceal_frame(std::size_t sample_count) {
   std::vector<float> samples(sample_count);
-  if (opus_decode_float(decoder_.get(), nullptr, 0, samples.data(),
-                        static_cast<int>(samples.size()), /*decode_fec=*/0) < 0) {
+  if (opus_decode_float(get_decoder(), nullptr, 0, samples.data(), static_cast<int>(samples.size()),
+                        /*decode_fec=*/0) < 0) {
     samples.assign(sample_count, 0);
   }
   return samples;

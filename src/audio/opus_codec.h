@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -56,7 +57,7 @@ class SpeechEncoder {
 /// Concealment has faded to near silence after this time.
 inline constexpr std::chrono::milliseconds kMaxConcealedDuration{100};
 
-/// Decodes Opus packets of any duration and channel count.
+/// Decodes Opus packets of any duration and channel count. A copy continues from the same state.
 class SpeechDecoder {
  public:
   SpeechDecoder();
@@ -66,7 +67,9 @@ class SpeechDecoder {
   [[nodiscard]] std::vector<float> conceal_frame(std::size_t sample_count = kFrameSampleCount);
 
  private:
-  std::unique_ptr<OpusDecoder, void (*)(OpusDecoder*)> decoder_;
+  [[nodiscard]] OpusDecoder* get_decoder();
+
+  std::vector<std::max_align_t> state_;  ///< libopus allows a shallow copy of it.
 };
 
 }  // namespace roamlink

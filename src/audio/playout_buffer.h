@@ -16,16 +16,28 @@ struct EncodedFrame {
   TimePoint submit_time;  ///< When the peer submitted the frame, on the local clock.
   Bytes packet;
   bool ends_talkspurt = false;
+  Duration arrival_age{};
 };
 
 /// `now` is the time at which `frame` was received.
 [[nodiscard]] inline EncodedFrame to_encoded_frame(Frame frame, TimePoint now) {
-  return {frame.sequence, now - frame.age, std::move(frame.payload), frame.ends_talkspurt};
+  return {frame.sequence, now - frame.age, std::move(frame.payload), frame.ends_talkspurt,
+          frame.age};
 }
 
-/// Turns one call's frames into continuous audio. A frame normally starts 30 ms before its deadline
-/// and never after it. Missing frames are concealed, and drift between the sample clocks is
-/// corrected. Reads no clock. Not thread-safe.
+/// The times of one block of output.
+struct BlockTiming {
+  TimePoint start_time;
+  /// The most by which the device takes a sample ahead of its time.
+  Duration lookahead{};
+  Duration deadline_margin{};  ///< No frame starts later than this before its deadline.
+};
+
+/// Turns one call's frames into continuous audio. Reads no clock. Not thread-safe.
+///
+/// A frame normally starts 30 ms before its deadline. While frames arrive later than that allows,
+/// the delay grows, but no frame starts after its deadline, and only such a frame is dropped.
+/// Missing frames are concealed, and drift between the sample clocks is corrected.
 class PlayoutBuffer {
  public:
   explicit PlayoutBuffer(Duration deadline) : deadline_(deadline) {}
@@ -39,33 +51,56 @@ class PlayoutBuffer {
   [[nodiscard]] bool has_copy(const EncodedFrame& frame) const;
   /// Removes such a frame if it still waits.
   void remove_copy(const EncodedFrame& frame);
-  /// Adds the audio from `start_time` onward to `output`. Drops a frame that would start less than
-  /// `deadline_margin` before its deadline.
-  void mix_samples(TimePoint start_time, std::span<float> output, Duration deadline_margin = {});
-  /// Returns true if no received or concealed audio remains to be played.
+  /// Adds the next samples to `output`.
+  void mix_samples(const BlockTiming& timing, std::span<float> output);
+  /// Returns the count of frames that were dropped since the last call.
+  [[nodiscard]] std::uint32_t take_late_frame_count() { return std::exchange(late_count_, 0); }
+  /// Returns true if no received or concealed audio remains to be played, and no frame is expected.
   [[nodiscard]] bool is_idle() const {
-    return frames_.empty() && samples_.empty() && remaining_concealment_count_ == 0;
+    return frames_.empty() && samples_.empty() && remaining_concealment_count_ == 0 &&
+           !successor_expiry_time_;
   }
 
  private:
-  [[nodiscard]] TimePoint get_target_time(const EncodedFrame& frame) const;
-  void drop_overdue_frames(TimePoint time, Duration deadline_margin);
-  /// Appends decoded, concealed or silent samples that start at `time`. Silence ends where the next
-  /// frame is due, or after `max_silence_count` samples.
-  void produce_samples(TimePoint time, std::size_t max_silence_count);
-  /// Decodes the oldest frame, which starts `advance` before its target time.
-  void play_frame(Duration advance);
+  /// Returns the highest age at which a frame may start.
+  [[nodiscard]] Duration get_max_delay() const { return deadline_ - deadline_margin_; }
+  /// Returns the lowest age at which `frame` and the recent frames can always start.
+  [[nodiscard]] Duration get_required_delay(const EncodedFrame& frame) const;
+  /// Returns the age at which `frame` starts unless it continues the audio.
+  [[nodiscard]] Duration get_target_delay(const EncodedFrame& frame) const;
+  [[nodiscard]] bool is_successor(const EncodedFrame& frame) const {
+    return !played_frames_.empty() && frame.sequence == played_frames_.back().sequence + 1;
+  }
+  void drop_late_frames(TimePoint time);
+  /// Discards what remains of the last frame and its concealment if a stall has outlasted them.
+  void drop_stale_samples(TimePoint time);
+  /// Returns whether the oldest frame starts at `time`, in place of any remaining samples.
+  [[nodiscard]] bool is_frame_due(TimePoint time) const;
+  /// Decodes the oldest frame, which starts at `time`.
+  void play_frame(TimePoint time);
+  void conceal_frame();
+  void expect_successor(const EncodedFrame& frame);
+  SpeechDecoder& ensure_unconcealed_decoder();
 
   Duration deadline_;
+  Duration deadline_margin_{};
+  Duration lookahead_{};
   SpeechDecoder decoder_;
+  /// Set during a gap. It decodes the late frames and conceals nothing, so unless a frame is lost,
+  /// the one after the gap is undistorted.
+  std::optional<SpeechDecoder> unconcealed_decoder_;
+  std::uint64_t next_sequence_ = 0;  ///< Follows the last frame that either decoder has had.
+  std::optional<TimePoint> successor_expiry_time_;  ///< Set while that frame can still be in time.
   std::deque<EncodedFrame> frames_;
   std::deque<EncodedFrame> played_frames_;  ///< The latest few.
   std::deque<float> samples_;
-  /// The sequence that continues the audio with no gap; empty unless a frame was just decoded.
-  std::optional<std::uint64_t> contiguous_sequence_;
+  bool is_contiguous_ = false;  ///< The last sample was of a decoded frame.
+  /// When the last frame would have ended if it had started at its deadline.
+  TimePoint latest_end_time_;
   int remaining_concealment_count_ = 0;
-  Duration initial_advance_{};  ///< Of the first of the current contiguous frames.
-  Duration drift_{};            ///< The mean by which their advance exceeds that.
+  Duration required_delay_{};  ///< A decaying maximum over the played frames.
+  Duration mean_delay_{};      ///< Of the current contiguous frames.
+  std::uint32_t late_count_ = 0;
 };
 
 }  // namespace roamlink

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <new>
+#include <utility>
 
 #include "audio/sample_format.h"
 
@@ -16,6 +17,13 @@ Resampler::Resampler(std::uint32_t input_rate, std::uint32_t output_rate)
     if (!state_) {
       throw std::bad_alloc();
     }
+    // The filter keeps the last samples of its input. Without this silence in their place, a block
+    // of 20 ms would complete its frame only with the next block.
+    std::vector<float> silence;
+    while (silence.empty()) {
+      convert_samples(std::array{0.0F}, silence);
+    }
+    leading_zero_count_ = silence.size() + 1;
   }
 }
 
@@ -24,6 +32,7 @@ void Resampler::convert_samples(std::span<const float> input, std::vector<float>
     output.insert(output.end(), input.begin(), input.end());
     return;
   }
+  output.resize(output.size() + std::exchange(leading_zero_count_, 0));
   std::array<float, kFrameSampleCount> buffer{};
   SRC_DATA data{.data_in = input.data(),
                 .data_out = buffer.data(),

@@ -43,8 +43,9 @@ std::optional<RtpPacket> parse_rtp_packet(ByteView datagram) {
   const unsigned flags = datagram.front();
   ByteReader reader(datagram);
   reader.read_bytes(kFixedHeaderSize + kWordSize * (flags & kSourceCountMask));
+  std::optional<std::uint16_t> extension_profile;
   if ((flags & kHasExtension) != 0) {
-    reader.read<std::uint16_t>();  // The profile.
+    extension_profile = reader.read<std::uint16_t>();
     reader.read_bytes(kWordSize * reader.read<std::uint16_t>());
   }
   const ByteView rest = reader.read_remaining();
@@ -53,12 +54,19 @@ std::optional<RtpPacket> parse_rtp_packet(ByteView datagram) {
   if (!reader.is_valid() || padding_size > rest.size() || (has_padding && padding_size == 0)) {
     return std::nullopt;
   }
-  return RtpPacket{*header, rest.first(rest.size() - padding_size)};
+  return RtpPacket{*header, rest.first(rest.size() - padding_size), extension_profile};
 }
 
 bool is_rtcp_packet(ByteView datagram) {
   return datagram.size() >= kWordSize && (datagram[0] & kVersionMask) == kVersion2 &&
          datagram[1] >= kFirstRtcpType && datagram[1] <= kLastRtcpType;
+}
+
+bool is_stun_message(ByteView datagram) {
+  constexpr std::uint32_t kMagicCookie = 0x2112a442;
+  ByteReader reader(datagram);
+  reader.read_bytes(kWordSize);
+  return reader.read<std::uint32_t>() == kMagicCookie && (datagram[0] & kVersionMask) == 0;
 }
 
 Bytes encode_rtp_packet(const RtpPacket& packet) {

@@ -21,6 +21,7 @@ struct RtpHeader {
 struct RtpPacket {
   RtpHeader header;
   ByteView payload;  ///< Without contributing sources, header extension and padding.
+  std::optional<std::uint16_t> extension_profile;
 };
 
 /// MAX_MISORDER of RFC 3550, appendix A.1. Covers 2 s of frames.
@@ -31,6 +32,8 @@ inline constexpr int kMaxRtpMisorder = 100;
 [[nodiscard]] std::optional<RtpPacket> parse_rtp_packet(ByteView datagram);
 /// Tells RTCP from RTP on a shared port (RFC 5761, section 4).
 [[nodiscard]] bool is_rtcp_packet(ByteView datagram);
+/// Recognizes STUN by its first bits and its magic cookie (RFC 8489, section 5).
+[[nodiscard]] bool is_stun_message(ByteView datagram);
 /// Precondition: the payload type is below 128.
 [[nodiscard]] Bytes encode_rtp_packet(const RtpPacket& packet);
 

@@ -22,4 +22,8 @@ inline constexpr std::size_t kFrameSampleCount = SampleCount(kFrameDuration).cou
   return std::chrono::duration_cast<Duration>(SampleCount(sample_count));
 }
 
+[[nodiscard]] constexpr Duration to_duration(std::size_t sample_count, std::uint32_t sample_rate) {
+  return Duration(std::chrono::seconds(sample_count)) / sample_rate;
+}
+
 }  // namespace roamlink

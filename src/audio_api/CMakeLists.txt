@@ -6,7 +6,7 @@ roamlink_add_module(audio_api roamlink_audio roamlink_c_api)
 add_library(roamlink::audio ALIAS roamlink_audio_api)
 
 # libroamlink_audio_c.so uses and exports only the C ABI, so its SONAME is stable.
-add_library(roamlink_audio_c SHARED audio_functions.cc call_audio.cc)
+add_library(roamlink_audio_c SHARED audio_functions.cc call_audio.cc session_playout.cc)
 add_library(roamlink::audio_c ALIAS roamlink_audio_c)
 set(export_map ${PROJECT_SOURCE_DIR}/src/c_api/exports.map)
 set_target_properties(roamlink_audio_c PROPERTIES

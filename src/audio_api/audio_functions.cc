@@ -28,29 +28,19 @@ class AbiCall final : public AudioCall {
                         options.ends_talkspurt);
   }
 
-  std::optional<Frame> receive_frame(Duration timeout) override {
-    roamlink_frame frame{.struct_size = sizeof(frame)};
-    if (roamlink_receive_frame(endpoint_, call_, std::chrono::ceil<microseconds>(timeout).count(),
-                               &frame) != ROAMLINK_OK) {
-      return std::nullopt;
-    }
-    const ByteView payload = ByteView(frame.payload).first(frame.size);
-    return Frame{.sequence = frame.sequence,
-                 .age = microseconds(frame.age_us),
-                 .payload = Bytes(payload.begin(), payload.end()),
-                 .is_fallback = frame.is_fallback,
-                 .speaker = std::data(frame.speaker),
-                 .deadline = microseconds(frame.deadline_us),
-                 .ends_talkspurt = frame.ends_talkspurt};
-  }
-
   std::optional<std::uint32_t> get_target_bitrate() override {
     std::uint32_t bitrate = 0;
     const bool is_open = roamlink_get_target_bitrate(endpoint_, call_, &bitrate) == ROAMLINK_OK;
     return is_open ? std::optional(bitrate) : std::nullopt;
   }
 
-  void reject_format() override { roamlink_reject_call_format(endpoint_, call_); }
+  bool attach_playout(Playout& playout) override {
+    return roamlink_set_call_playout(endpoint_, call_, &playout, true) == ROAMLINK_OK;
+  }
+
+  void detach_playout(Playout& playout) override {
+    roamlink_set_call_playout(endpoint_, call_, &playout, false);
+  }
 
  private:
   roamlink_endpoint* endpoint_;

@@ -1,30 +1,30 @@
 #include "audio_api/call_audio.h"
+#include "platform/driver/endpoint_driver.h"
 #include "roamlink/audio.h"
 
 namespace roamlink {
 namespace {
 
-class HandleCall final : public AudioCall {
+class HandleCall final : public AudioCall, private Call {
  public:
-  explicit HandleCall(Call call) : call_(std::move(call)) {}
+  explicit HandleCall(const Call& call) : Call(call) {}
 
   void send_frame(ByteView payload, const FrameOptions& options) override {
-    (void)call_.send_frame(payload, options);  // Events report what the call cannot carry.
-  }
-
-  std::optional<Frame> receive_frame(Duration timeout) override {
-    return call_.receive_frame(timeout);
+    (void)Call::send_frame(payload, options);  // Events report what the call cannot carry.
   }
 
   std::optional<std::uint32_t> get_target_bitrate() override {
-    const Result<std::uint32_t> bitrate = call_.get_target_bitrate();
+    const Result<std::uint32_t> bitrate = Call::get_target_bitrate();
     return bitrate ? std::optional(*bitrate) : std::nullopt;
   }
 
-  void reject_format() override { (void)call_.reject_format(); }
+  bool attach_playout(Playout& playout) override {
+    return get_driver().get_core().attach_playout(get_id(), playout).has_value();
+  }
 
- private:
-  Call call_;
+  void detach_playout(Playout& playout) override {
+    get_driver().get_core().detach_playout(get_id(), playout);
+  }
 };
 
 }  // namespace

@@ -3,17 +3,16 @@
 #include <samplerate.h>
 
 #include <algorithm>
-#include <array>
 #include <string>
-#include <system_error>
+#include <thread>
+#include <utility>
 
-#include "audio/frame_format.h"
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
 
 using std::chrono::milliseconds;
-using std::chrono::steady_clock;
 
 constexpr std::uint32_t kMinSampleRate = 8'000;
 constexpr std::uint32_t kMaxSampleRate = 192'000;
@@ -22,11 +21,10 @@ constexpr Duration kMaxLiveBlockDuration = milliseconds(100);
 /// The longest bursts of blocks. A lag of the capture counts against the deadline, so a pause of
 /// the input must not pass for one.
 constexpr Duration kMaxCaptureLag = milliseconds(70);
-constexpr Duration kMaxPlaybackLag = milliseconds(200);
-/// The time within which a call's thread notices its removal.
-constexpr Duration kReceiveTimeout = milliseconds(100);
-/// Pushes the last samples of a talkspurt out of the resampler.
-constexpr Duration kResamplerFlushDuration = milliseconds(3);
+/// A microphone delivers its samples in periods of up to this.
+constexpr Duration kMaxBacklogError = milliseconds(40);
+
+void sleep_until(TimePoint time) { std::this_thread::sleep_for(time - read_clock()); }
 
 }  // namespace
 
@@ -40,46 +38,28 @@ Result<std::unique_ptr<CallAudio>> CallAudio::create(const AudioOptions& options
 }
 
 CallAudio::CallAudio(std::uint32_t sample_rate)
-    : sample_rate_(sample_rate),
-      playback_clock_(kMaxPlaybackLag),
-      playback_resampler_(kSampleRate, sample_rate) {}
+    : SessionPlayout(sample_rate), sample_rate_(sample_rate) {}
 
 CallAudio::~CallAudio() {
-  for (auto& [id, added] : calls_) {
-    added->is_receiving = false;
+  std::unique_lock lock(calls_mutex_);
+  const std::map<CallId, AddedCall> calls = std::exchange(calls_, {});
+  lock.unlock();
+  // Also for a closed call, whose `handle_closure` may still be running.
+  for (const auto& [id, added] : calls) {
+    added.call->detach_playout(*this);
   }
-  for (auto& [id, added] : calls_) {
-    added->receiver.join();
-  }
-}
-
-Duration CallAudio::get_duration(std::size_t sample_count) const {
-  return Duration(std::chrono::seconds(sample_count)) / sample_rate_;
 }
 
 Result<void> CallAudio::add_call(CallId id, std::unique_ptr<AudioCall> call,
                                  AudioCallOptions options) {
-  const std::scoped_lock lock(membership_mutex_, calls_mutex_);
-  std::erase_if(calls_, [](const auto& entry) {
-    const bool has_ended = !entry.second->is_receiving;
-    if (has_ended) {
-      entry.second->receiver.join();
-    }
-    return has_ended;
-  });
-  const auto [entry, is_new] = calls_.try_emplace(id, std::make_shared<AddedCall>());
-  AddedCall& added = *entry->second;
-  added.is_listen_only = options.is_listen_only;
-  if (!is_new) {
-    return {};
-  }
-  added.call = std::move(call);
-  try {
-    added.receiver = std::thread([this, id, &added] { receive_frames(id, added); });
-  } catch (const std::system_error& error) {
-    calls_.erase(entry);
-    return make_error(ErrorCode::kLimitExceeded,
-                      "cannot start the thread of a call: " + error.code().message());
+  const std::scoped_lock membership_lock(membership_mutex_);
+  std::unique_lock calls_lock(calls_mutex_);
+  std::erase_if(calls_, [](const auto& entry) { return !entry.second.is_open; });
+  const auto [entry, is_new] = calls_.try_emplace(id, AddedCall{std::move(call)});
+  entry->second.is_listen_only = options.is_listen_only;
+  calls_lock.unlock();
+  if (is_new && !entry->second.call->attach_playout(*this)) {
+    handle_closure(id);
   }
   return {};
 }
@@ -90,43 +70,50 @@ void CallAudio::remove_call(CallId id) {
   const auto entry = calls_.extract(id);
   calls_lock.unlock();
   if (entry) {
-    entry.mapped()->is_receiving = false;
-    entry.mapped()->receiver.join();
+    entry.mapped().call->detach_playout(*this);
   }
-  const std::scoped_lock playback_lock(playback_mutex_);
-  mixer_.remove_call(id);
+  discard_call(id);
 }
 
-void CallAudio::receive_frames(CallId id, AddedCall& added) {
-  std::map<std::string, FrameFormatChecker> formats;
-  while (added.is_receiving) {
-    std::optional<Frame> frame = added.call->receive_frame(kReceiveTimeout);
-    const TimePoint now = steady_clock::now();
-    if (!frame) {
-      if (!added.call->get_target_bitrate()) {
-        added.is_receiving = false;
-      }
-    } else if (FrameFormatChecker& format = formats[frame->speaker];
-               format.check_frame(frame->payload)) {
-      const AudioMixer::Source source(frame->speaker, id);
-      const Duration deadline = frame->deadline;
-      const std::scoped_lock lock(playback_mutex_);
-      mixer_.add_frame(source, deadline, to_encoded_frame(std::move(*frame), now));
-    } else if (format.get_foreign_format() && frame->speaker.empty()) {
-      added.call->reject_format();  // A group goes on without that member's frames.
-    }
+void CallAudio::handle_closure(CallId call) {
+  SessionPlayout::handle_closure(call);
+  const std::scoped_lock lock(calls_mutex_);
+  if (const auto entry = calls_.find(call); entry != calls_.end()) {
+    entry->second.is_open = false;
   }
 }
 
 void CallAudio::write_samples(std::span<const std::int16_t> samples) {
-  const std::scoped_lock lock(capture_mutex_);
-  const bool is_recording = get_duration(samples.size()) > kMaxLiveBlockDuration;
-  const std::size_t block_size =
-      is_recording ? kFrameSampleCount * sample_rate_ / kSampleRate : samples.size();
+  const Duration duration = to_duration(samples.size(), sample_rate_);
+  std::unique_lock lock(capture_mutex_);
+  if (duration > kMaxLiveBlockDuration && !is_backlog(duration)) {
+    lock.unlock();
+    write_recording(samples);
+  } else if (!samples.empty()) {
+    capture_block(samples, /*is_live=*/true).has_live_block = true;
+    send_frames(/*ends_talkspurt=*/false);
+  }
+}
+
+bool CallAudio::is_backlog(Duration duration) const {
+  const auto end_time =
+      talkspurt_ && talkspurt_->has_live_block ? talkspurt_->clock.get_end_time() : std::nullopt;
+  return end_time && std::chrono::abs(read_clock() - *end_time - duration) <= kMaxBacklogError;
+}
+
+void CallAudio::write_recording(std::span<const std::int16_t> samples) {
+  const std::scoped_lock recording_lock(recording_mutex_);
+  const std::size_t block_size = kFrameSampleCount * sample_rate_ / kSampleRate;
   while (!samples.empty()) {
     const auto block = samples.first(std::min(block_size, samples.size()));
     samples = samples.subspan(block.size());
-    capture_block(block, /*is_live=*/!is_recording);
+    std::unique_lock lock(capture_mutex_);
+    if (const auto start_time = talkspurt_ ? talkspurt_->clock.get_end_time() : std::nullopt) {
+      lock.unlock();
+      sleep_until(*start_time + to_duration(block.size(), sample_rate_));
+      lock.lock();
+    }
+    capture_block(block, /*is_live=*/true).has_live_block = false;
     send_frames(/*ends_talkspurt=*/false);
   }
 }
@@ -137,20 +124,21 @@ void CallAudio::end_talkspurt() {
     return;
   }
   capture_block(
-      std::vector<std::int16_t>(sample_rate_ * kResamplerFlushDuration / std::chrono::seconds(1)),
+      std::vector<std::int16_t>(sample_rate_ * Resampler::kMaxDelay / std::chrono::seconds(1)),
       /*is_live=*/false);
   talkspurt_->assembler.add_final_silence();
   send_frames(/*ends_talkspurt=*/true);
   talkspurt_.reset();
 }
 
-void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_live) {
+CallAudio::Talkspurt& CallAudio::capture_block(std::span<const std::int16_t> samples,
+                                               bool is_live) {
   if (!talkspurt_) {
     talkspurt_.emplace(
         Talkspurt{Resampler(sample_rate_, kSampleRate), SampleClock(kMaxCaptureLag)});
   }
-  const Duration duration = get_duration(samples.size());
-  TimePoint latest_start_time = steady_clock::now() - duration;
+  const Duration duration = to_duration(samples.size(), sample_rate_);
+  TimePoint latest_start_time = read_clock() - duration;
   if (const std::optional<TimePoint> end_time = talkspurt_->clock.get_end_time();
       end_time && !is_live) {
     latest_start_time = std::max(latest_start_time, *end_time);
@@ -161,62 +149,32 @@ void CallAudio::capture_block(std::span<const std::int16_t> samples, bool is_liv
   talkspurt_->resampler.convert_samples(input, resampled);
   talkspurt_->assembler.add_samples(
       resampled, talkspurt_->clock.date_block(duration, latest_start_time) + duration);
+  return *talkspurt_;
 }
 
 void CallAudio::send_frames(bool ends_talkspurt) {
   for (FrameAssembler& assembler = talkspurt_->assembler; assembler.has_frame();) {
-    std::this_thread::sleep_until(assembler.get_frame_end_time());
-    std::vector<std::shared_ptr<AddedCall>> listeners;
+    sleep_until(assembler.get_frame_end_time());
+    std::vector<std::shared_ptr<AudioCall>> listeners;
     {
       const std::scoped_lock lock(calls_mutex_);
       for (const auto& [id, added] : calls_) {
-        if (added->is_receiving && !added->is_listen_only) {
-          listeners.push_back(added);
+        if (added.is_open && !added.is_listen_only) {
+          listeners.push_back(added.call);
         }
       }
     }
     SharedBitrate bitrate;
     for (const auto& listener : listeners) {
-      bitrate.add_target(listener->call->get_target_bitrate().value_or(0));
+      bitrate.add_target(listener->get_target_bitrate().value_or(0));
     }
     const FrameAssembler::Packet packet = assembler.take_frame(bitrate.get_value());
     for (const auto& listener : listeners) {
-      listener->call->send_frame(packet.payload,
-                                 {.ends_talkspurt = ends_talkspurt && !assembler.has_frame(),
-                                  .age = steady_clock::now() - packet.end_time});
+      listener->send_frame(packet.payload,
+                           {.ends_talkspurt = ends_talkspurt && !assembler.has_frame(),
+                            .age = read_clock() - packet.end_time});
     }
   }
-}
-
-void CallAudio::read_samples(std::span<std::int16_t> samples) {
-  const std::scoped_lock lock(playback_mutex_);
-  const Duration duration = get_duration(samples.size());
-  // Frames arrive at most about one frame before they are due, so a longer block starts earlier.
-  TimePoint time = playback_clock_.date_block(
-      duration, steady_clock::now() - std::max<Duration>(duration - kFrameDuration, {}));
-  std::array<float, kFrameSampleCount> buffer{};
-  while (!samples.empty()) {
-    if (playback_samples_.empty()) {
-      const std::size_t needed_count = (samples.size() * kSampleRate - 1) / sample_rate_ + 1;
-      const auto mixed = std::span(buffer).first(std::min(needed_count, buffer.size()));
-      mixer_.mix_samples(time, mixed, kCodecDelay);
-      time += to_duration(mixed.size());
-      playback_resampler_.convert_samples(mixed, playback_samples_);
-    }
-    const auto count = static_cast<int>(std::min(samples.size(), playback_samples_.size()));
-    src_float_to_short_array(playback_samples_.data(), samples.data(), count);
-    playback_samples_.erase(playback_samples_.begin(), playback_samples_.begin() + count);
-    samples = samples.subspan(static_cast<std::size_t>(count));
-  }
-}
-
-std::vector<AudioSpeaker> CallAudio::list_speakers() {
-  const std::scoped_lock lock(playback_mutex_);
-  std::vector<AudioSpeaker> speakers;
-  for (auto& [name, call] : mixer_.list_sources()) {
-    speakers.push_back({call, std::move(name)});
-  }
-  return speakers;
 }
 
 }  // namespace roamlink

@@ -1,18 +1,16 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
-#include <thread>
 #include <vector>
 
-#include "audio/audio_mixer.h"
 #include "audio/frame_assembler.h"
 #include "audio/resampler.h"
 #include "audio/sample_clock.h"
+#include "audio_api/session_playout.h"
 #include "roamlink/audio_types.h"
 
 namespace roamlink {
@@ -22,17 +20,18 @@ class AudioCall {
  public:
   virtual ~AudioCall() = default;
   virtual void send_frame(ByteView payload, const FrameOptions& options) = 0;
-  [[nodiscard]] virtual std::optional<Frame> receive_frame(Duration timeout) = 0;
   /// Returns nothing once the call has ended.
   [[nodiscard]] virtual std::optional<std::uint32_t> get_target_bitrate() = 0;
-  virtual void reject_format() = 0;
+  /// Returns false if the call has ended. See GuardedCore.
+  [[nodiscard]] virtual bool attach_playout(Playout& playout) = 0;
+  virtual void detach_playout(Playout& playout) = 0;
 };
 
 /// The implementation of AudioSession, which documents the methods, and of roamlink_audio_session.
-class CallAudio {
+class CallAudio final : private SessionPlayout {
  public:
   [[nodiscard]] static Result<std::unique_ptr<CallAudio>> create(const AudioOptions& options);
-  ~CallAudio();
+  ~CallAudio() override;
   CallAudio(const CallAudio&) = delete;
   CallAudio& operator=(const CallAudio&) = delete;
 
@@ -40,48 +39,45 @@ class CallAudio {
   void remove_call(CallId id);
   void write_samples(std::span<const std::int16_t> samples);
   void end_talkspurt();
-  void read_samples(std::span<std::int16_t> samples);
-  [[nodiscard]] std::vector<AudioSpeaker> list_speakers();
+  using SessionPlayout::list_speakers;
+  using SessionPlayout::read_samples;
 
  private:
   struct AddedCall {
-    std::unique_ptr<AudioCall> call;
-    std::atomic<bool> is_listen_only = false;
-    std::atomic<bool> is_receiving = true;
-    std::thread receiver;
+    std::shared_ptr<AudioCall> call;
+    bool is_listen_only = false;
+    bool is_open = true;
   };
 
   struct Talkspurt {
     Resampler resampler;
     SampleClock clock;
     FrameAssembler assembler;
+    bool has_live_block = false;  ///< The last block came from a microphone.
   };
 
   explicit CallAudio(std::uint32_t sample_rate);
-  [[nodiscard]] Duration get_duration(std::size_t sample_count) const;
-  /// Runs on the call's own thread until the call ends or is removed.
-  void receive_frames(CallId id, AddedCall& added);
+  void handle_closure(CallId call) override;
+  /// Returns whether a long block is what the microphone has captured since the last one, during a
+  /// stall of the application. Precondition: `capture_mutex_` is locked.
+  [[nodiscard]] bool is_backlog(Duration duration) const;
+  /// Sends each block of 20 ms at its time, and holds `capture_mutex_` only meanwhile.
+  void write_recording(std::span<const std::int16_t> samples);
   /// Unless `is_live`, the block follows its predecessor, also into the future.
   /// Precondition: `capture_mutex_` is locked.
-  void capture_block(std::span<const std::int16_t> samples, bool is_live);
+  Talkspurt& capture_block(std::span<const std::int16_t> samples, bool is_live);
   /// Sends each complete frame at its capture time. Precondition: `capture_mutex_` is locked.
   void send_frames(bool ends_talkspurt);
 
   const std::uint32_t sample_rate_;
 
   std::mutex membership_mutex_;  ///< Serializes `add_call` and `remove_call`.
-  std::mutex calls_mutex_;       ///< Never held during a wait.
-  /// Changed only with both of these mutexes.
-  std::map<CallId, std::shared_ptr<AddedCall>> calls_;
+  std::mutex calls_mutex_;  ///< Locked under the Endpoint's lock, so never held while using a call.
+  std::map<CallId, AddedCall> calls_;
 
+  std::mutex recording_mutex_;  ///< Serializes recordings.
   std::mutex capture_mutex_;
   std::optional<Talkspurt> talkspurt_;
-
-  std::mutex playback_mutex_;  ///< Guards the remaining members.
-  AudioMixer mixer_;
-  SampleClock playback_clock_;
-  Resampler playback_resampler_;
-  std::vector<float> playback_samples_;  ///< Mixed at `sample_rate_`, and not yet read.
 };
 
 }  // namespace roamlink

@@ -3,6 +3,7 @@
 
 #include "base/ids.h"
 #include "c_api/boundary.h"
+#include "platform/driver/endpoint_driver.h"
 
 using namespace roamlink;         // NOLINT(google-build-using-namespace): C functions are global.
 using namespace roamlink::c_api;  // NOLINT(google-build-using-namespace)
@@ -146,9 +147,13 @@ roamlink_status roamlink_receive_frame(roamlink_endpoint* endpoint, uint64_t cal
       std::ranges::fill(output.speaker, '\0');
       received->speaker.copy(std::data(output.speaker), ROAMLINK_MAX_NAME_SIZE);
     }
-    if (output.struct_size >= sizeof(output)) {
+    if (output.struct_size >= offsetof(roamlink_frame, receive_time_us)) {
       output.deadline_us = to_microseconds(received->deadline);
       output.ends_talkspurt = received->ends_talkspurt;
+    }
+    if (output.struct_size >= sizeof(output)) {
+      output.receive_time_us = to_microseconds(std::chrono::steady_clock::now().time_since_epoch());
+      output.expiry_time_us = output.receive_time_us + to_microseconds(received->remaining_time);
     }
     return ROAMLINK_OK;
   });
@@ -185,6 +190,17 @@ roamlink_status roamlink_close_call(roamlink_endpoint* endpoint, uint64_t call) 
 
 roamlink_status roamlink_decline_call(roamlink_endpoint* endpoint, uint64_t call) {
   return use_call(endpoint, call, [](const Call& self) { return self.decline(); });
+}
+
+roamlink_status roamlink_set_call_playout(roamlink_endpoint* endpoint, uint64_t call, void* playout,
+                                          bool is_attached) {
+  return use_endpoint(endpoint, [&](Endpoint& self) -> Result<void> {
+    GuardedCore& core = EndpointDriver::get_driver(self).get_core();
+    Playout& target = *require_pointer(static_cast<Playout*>(playout), "playout");
+    if (is_attached) return core.attach_playout(CallId{call}, target);
+    core.detach_playout(CallId{call}, target);
+    return {};
+  });
 }
 
 roamlink_status roamlink_reject_call_format(roamlink_endpoint* endpoint, uint64_t call) {

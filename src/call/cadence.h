@@ -8,21 +8,18 @@ namespace roamlink {
 class Cadence {
  public:
   [[nodiscard]] bool is_in_talkspurt() const { return is_in_talkspurt_; }
-  [[nodiscard]] bool precedes_pair() const { return precedes_pair_; }
   [[nodiscard]] Duration get_interval() const { return interval_.get_mean(); }
   [[nodiscard]] TimePoint get_frame_time() const { return frame_time_; }
 
   /// Returns `kNever` outside a talkspurt.
   [[nodiscard]] TimePoint get_overdue_time(Duration margin) const {
     if (!is_in_talkspurt_) return kNever;
-    return frame_time_ + (precedes_pair_ ? 2 : 1) * interval_.get_mean() +
-           4 * interval_.get_deviation() + margin;
+    return frame_time_ + interval_.get_mean() + 4 * interval_.get_deviation() + margin;
   }
 
   /// `is_consecutive` is false if frames were lost since the last call. `age` is how long the frame
-  /// waited at its sender. `precedes_pair` says that the next frame waits for its successor.
-  void record_frame(bool is_consecutive, TimePoint now, Duration age = {},
-                    bool precedes_pair = false) {
+  /// waited at its sender.
+  void record_frame(bool is_consecutive, TimePoint now, Duration age = {}) {
     // Opus packets hold at most 120 ms, so a longer interval is a pause. Frames that were submitted
     // together count as one.
     const Duration interval = now - age - origin_time_;
@@ -30,7 +27,6 @@ class Cadence {
       interval_.add_sample(interval);
     origin_time_ = now - age;
     frame_time_ = now;
-    precedes_pair_ = precedes_pair;
     is_in_talkspurt_ = true;
   }
 
@@ -47,7 +43,6 @@ class Cadence {
   TimePoint frame_time_ = kDistantPast;
   /// When the last frame would have come, had it not waited.
   TimePoint origin_time_ = kDistantPast;
-  bool precedes_pair_ = false;
   bool is_in_talkspurt_ = false;
 };
 

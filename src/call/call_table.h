@@ -56,8 +56,6 @@ struct CallState {
   std::uint32_t infeasible_frame_count = 0;
   /// Consecutive frames that were sent although the peer's deadline margin makes them late.
   std::uint32_t rejected_frame_count = 0;
-  bool defers_next_frame = false;  ///< The next frame waits for its successor.
-  bool sends_pairs = false;        ///< The last packet announced a pair.
   CallRate rate;
 
   Cadence receive_cadence;
@@ -84,6 +82,7 @@ class CallTable {
   [[nodiscard]] auto get_calls() const {
     return calls_ | std::views::transform([](const auto& call) -> CallState& { return *call; });
   }
+  [[nodiscard]] const std::string& get_peer_name() const { return peer_name_; }
   [[nodiscard]] bool is_empty() const { return calls_.empty(); }
   /// Returns whether the peer may still offer a call that this end has closed.
   [[nodiscard]] bool has_unacknowledged_closures() const { return !closures_.empty(); }

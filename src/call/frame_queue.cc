@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace roamlink {
 namespace {
@@ -34,8 +33,6 @@ void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOpti
   // A second encoding that is not smaller saves nothing.
   const ByteView fallback =
       options.fallback_payload.size() < payload.size() ? options.fallback_payload : ByteView{};
-  const bool is_deferred = std::exchange(call.defers_next_frame, false) &&
-                           call.send_cadence.is_in_talkspurt() && !options.ends_talkspurt;
   const Duration age = std::clamp(options.age, Duration{}, 2 * kMaxFrameDeadline);
   call.send_cadence.record_frame(true, now);
   if (options.ends_talkspurt) call.send_cadence.end_talkspurt();
@@ -46,7 +43,6 @@ void FrameQueue::submit_frame(CallState& call, ByteView payload, const FrameOpti
                      .submit_time = now - age,
                      .deadline = now - age + call.entry.options.deadline,
                      .ends_talkspurt = options.ends_talkspurt,
-                     .is_deferred = is_deferred,
                      .payload = FramePayload(payload.begin(), payload.end()),
                      .fallback_payload = {fallback.begin(), fallback.end()}});
 }
@@ -60,8 +56,7 @@ void FrameQueue::drop_expired_frames(const CallTable& calls, TimePoint now) {
   }
   std::erase_if(frames_, [&](const PendingFrame& frame) {
     if (now < frame.deadline || (frame.is_new && !frame.has_waited(now))) return false;
-    const bool is_sent = frame.is_sent || !frame.packet_numbers.empty();
-    CallState* call = is_sent ? nullptr : calls.find_call(frame.call);
+    CallState* call = frame.is_sent ? nullptr : calls.find_call(frame.call);
     if (call != nullptr) ++call->stats.unsent_frame_count;
     return true;
   });
@@ -78,10 +73,7 @@ void FrameQueue::drop_frames(const CallTable& calls, TimePoint now) {
 }
 
 void FrameQueue::forget_transmissions() {
-  for (PendingFrame& frame : frames_) {
-    frame.packet_numbers.clear();
-    frame.is_scheduled = false;
-  }
+  for (PendingFrame& frame : frames_) frame.is_scheduled = false;
 }
 
 }  // namespace roamlink

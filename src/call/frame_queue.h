@@ -19,13 +19,9 @@ struct PendingFrame {
   bool ends_talkspurt = false;
   bool is_new = true;         ///< No path has been sought for it yet.
   bool is_scheduled = false;  ///< A path was found for it.
-  bool is_sent = false;       ///< It left, although `packet_numbers` may be empty.
-  bool is_deferred = false;   ///< It waits for the next frame, to share its packet.
-  bool awaits_copy = false;   ///< Its copy waits for the next frame's.
-  bool precedes_pair = false;
+  bool is_sent = false;
   /// No earlier frame of the call was sent and can still arrive in time.
   bool has_no_predecessor = false;
-  absl::InlinedVector<std::uint64_t, 4> packet_numbers;  ///< Of its copies.
   FramePayload payload;
   absl::InlinedVector<std::uint8_t, 40> fallback_payload;
 

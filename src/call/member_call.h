@@ -24,6 +24,8 @@ struct MemberCall {
   /// Until when the peer may still be about to send its keepalive. Only the first invitations
   /// of a group that has not connected yet wait for that.
   std::optional<TimePoint> keepalive_timeout;
+  /// An earlier call has failed to reach the peer, which is therefore searched for rarely.
+  bool is_retry = false;
 
   /// The group has several listeners, so a packet through the pool may serve more than one.
   bool prefers_fan_out = false;

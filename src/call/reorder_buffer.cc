@@ -15,6 +15,8 @@ constexpr Duration kFallbackReleaseLead = 8ms;
 constexpr Duration kMaxPollInterval = 20ms;
 // The longest interval between polls is forgotten at this fraction of the time that passes.
 constexpr int kPollIntervalDecayDivisor = 8;
+// The frames of one reception report, so that a long stall of the playout spoils no later reports.
+constexpr std::uint32_t kMaxUnreportedLateCount = 50;
 
 }  // namespace
 
@@ -62,7 +64,11 @@ void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
     if (sequence < release_limit_ || frames_.size() == kMaxStoredFrameCount) return;
     position = frames_.insert(position, {.sequence = sequence});
     store_limit_ = std::max(store_limit_, sequence + 1);
-    ++on_time_count_;
+    if (unreported_late_count_ > 0) {
+      --unreported_late_count_;
+    } else {
+      ++on_time_count_;
+    }
   } else if (frame.is_fallback || !position->is_fallback) {
     return;
   }
@@ -79,6 +85,14 @@ void ReorderBuffer::store_frame(const VoiceFrame& frame, std::int64_t sequence,
 
 ReceptionReport ReorderBuffer::make_report(CallNumber call) const {
   return {call, static_cast<std::uint32_t>(newest_sequence_ + 1), on_time_count_};
+}
+
+void ReorderBuffer::record_playout(Duration margin, std::uint32_t late_frame_count) {
+  playout_margin_ = margin;
+  stats_.missed_frame_count += late_frame_count;
+  stats_.late_copy_count += late_frame_count;
+  unreported_late_count_ +=
+      std::min(late_frame_count, kMaxUnreportedLateCount - unreported_late_count_);
 }
 
 bool ReorderBuffer::release_frames(TimePoint now) {
@@ -135,7 +149,8 @@ std::optional<ReceivedFrame> ReorderBuffer::take_frame(FramePayload& storage, Ti
                             .age = std::max(now - stored.timing.submit_time, Duration{}),
                             .payload = storage,
                             .is_fallback = stored.is_fallback,
-                            .ends_talkspurt = stored.ends_talkspurt};
+                            .ends_talkspurt = stored.ends_talkspurt,
+                            .remaining_time = stored.timing.expiry_time - now};
   ++stats_.delivered_frame_count;
   stats_.missed_frame_count += stored.sequence - delivery_limit_;
   delivery_limit_ = stored.sequence + 1;

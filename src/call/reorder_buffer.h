@@ -53,6 +53,9 @@ class ReorderBuffer {
   /// Drops every stored frame.
   void drop_frames() { frames_.clear(); }
   [[nodiscard]] ReceptionReport make_report(CallNumber call) const;
+  /// See EndpointCore::report_playout.
+  void record_playout(Duration margin, std::uint32_t late_frame_count);
+  [[nodiscard]] Duration get_playout_margin() const { return playout_margin_; }
 
  private:
   struct StoredFrame {
@@ -80,6 +83,10 @@ class ReorderBuffer {
   Duration poll_interval_{};                    ///< The longest recent time between two such calls.
   TimePoint min_release_time_ = kDistantPast;
   std::uint32_t on_time_count_ = 0;
+  /// Frames of `on_time_count_` that the playout has dropped. That count must not decrease, so as
+  /// many later frames are left out of it.
+  std::uint32_t unreported_late_count_ = 0;
+  Duration playout_margin_{};
 };
 
 }  // namespace roamlink

@@ -27,12 +27,12 @@ struct IncomingPacket {
 
 /// The connection's half of the call core; LocalLinks is the device's. It lasts as long as the keys
 /// of one handshake, and owns the paths to the peer, their leases, and the sending and reception of
-/// frames. The core that the build selects defines the methods.
+/// frames.
 ///
 /// A path is *confirmed* if the peer has answered on it and nothing suggests a failure since. From
 /// construction, and from a failure, until one is confirmed, the channel is *recovering*.
 ///
-/// Every core sends frames and file bytes only under a lease (P1), and puts no frame into a reorder
+/// It sends frames and file bytes only under a lease (P1), and puts no frame into a reorder
 /// buffer after its deadline (P2). The caller calls `advance` after each non-const method, before
 /// it waits for `get_next_timeout`. Performs no I/O and reads no clock. Not thread-safe.
 class Channel {

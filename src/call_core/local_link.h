@@ -6,8 +6,7 @@
 
 namespace roamlink {
 
-/// What is known of one link of this device outside the call core, which alone modifies it. A core
-/// keeps its own state of the link (delay, budget, egress) in a type of its own.
+/// What is known of one link of this device outside the call core, which alone modifies it.
 struct LocalLink {
   LinkConfig config;
   /// What peers are told about the link. Updated by `LocalLinks::advance`.

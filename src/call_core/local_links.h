@@ -29,10 +29,10 @@ struct LinkFeedback {
 
 /// The device's half of the call core; Channel is the connection's. It owns what belongs to a link
 /// and not to a connection: health, delay, budget, the egress and the sender of group packets. It
-/// also maintains the candidate set. The core that the build selects defines the methods.
+/// also maintains the candidate set.
 ///
-/// Every datagram of the device passes through this class or a Channel. A core may send it at once,
-/// or hold it until `flush_packets`, in which case `get_next_timeout` is due meanwhile.
+/// Every datagram of the device passes through this class or a Channel. It is sent at once, or
+/// held until `flush_packets`, in which case `get_next_timeout` is due meanwhile.
 /// Performs no I/O and reads no clock. Not thread-safe.
 class LocalLinks {
  public:
@@ -50,9 +50,6 @@ class LocalLinks {
   LocalLinks& operator=(const LocalLinks&) = delete;
   /// Precondition: no Channel exists.
   ~LocalLinks();
-
-  /// Returns the feature bits that the device lists to relays and peers.
-  [[nodiscard]] static std::uint64_t get_features();
 
   /// For the core's Channel. The type is incomplete outside the core.
   [[nodiscard]] Implementation& get_implementation() { return *implementation_; }
@@ -73,6 +70,8 @@ class LocalLinks {
   [[nodiscard]] const LocalLink* find_link(LinkId id) const;
   /// Precondition: the link exists.
   [[nodiscard]] LinkFeedback get_feedback(LinkId id) const;
+  /// Returns the longest queue that round trips have recently met on a link that is not silent.
+  [[nodiscard]] Duration get_max_backlog() const;
 
   // Candidates and the pool, as of the last `advance`.
 
@@ -99,6 +98,8 @@ class LocalLinks {
   /// Records that an authenticated datagram of a peer or a server arrived.
   /// Precondition: the link exists.
   void record_reception(LinkId id, TimePoint now);
+  /// Obtains leases at the homes of `peer`, so that media can follow its handshake at once.
+  void prepare_relays(DeviceId peer, TimePoint now);
   /// Notes that `DirectoryClient::get_reachability` has changed for some link.
   void handle_reachability_change();
   void set_connection_count(std::size_t connection_count, TimePoint now);

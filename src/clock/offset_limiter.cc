@@ -58,7 +58,7 @@ void OffsetLimiter::add_round_trip(const OffsetRange& bounds, const RouteBaselin
   if (!route.base_delay || !route.upper_bound) route.upper_bound = bounds.upper;
   Duration rtt = bounds.get_width();
   // Only the first, because a step looks like a queue to the links too.
-  if (is_strict_ && !route.base_delay && baseline.may_be_shorter)
+  if (!route.base_delay && baseline.may_be_shorter)
     rtt = std::max(rtt - baseline.max_outbound_excess, {});
   route.base_delay =
       std::min({route.base_delay.value_or(Duration::max()), baseline.max_base_delay, rtt / 2});
@@ -83,12 +83,12 @@ void OffsetLimiter::discard_bounds() {
 
 Duration OffsetLimiter::limit_offset(Duration expiry_offset, bool follows_step) {
   const Duration offset = apply_route_limit(expiry_offset, follows_step || suspicion_);
-  if (is_strict_ && !suspicion_ && routes_.front().base_delay &&
+  if (!suspicion_ && routes_.front().base_delay &&
       offset + kAsymmetryMargin + kDelayJitter < expiry_offset) {
     suspicion_ = Suspicion{routes_.front().packet_time, offset};
   }
   if (!suspicion_ || !suspicion_->max_offset) return offset;
-  if (*suspicion_->max_offset + kDelayJitter < (is_strict_ ? expiry_offset : offset))
+  if (*suspicion_->max_offset + kDelayJitter < expiry_offset)
     return std::min(offset, *suspicion_->max_offset);
   suspicion_.reset();
   return offset;
@@ -114,7 +114,7 @@ Duration OffsetLimiter::apply_route_limit(Duration expiry_offset, bool is_in_dou
   const Duration age = *route.upper_bound - expiry_offset;
   const Duration base_age = std::min(*delay, kMaxAssumedAge);
   if (!is_in_doubt && age + kDelayJitter >= base_age)
-    return is_strict_ ? std::min(expiry_offset, *route.upper_bound - base_age) : expiry_offset;
+    return std::min(expiry_offset, *route.upper_bound - base_age);
   const Duration min_age = std::min(*delay + std::min(*delay, kAsymmetryMargin), kMaxAssumedAge);
   return std::min(expiry_offset, *route.upper_bound - min_age);
 }

@@ -16,9 +16,6 @@ namespace roamlink {
 /// The limits only lower the offset and discard nothing, so a wrong one makes no frame late.
 class OffsetLimiter {
  public:
-  /// With `is_strict`, a limit applies to all routes until a round trip refutes it.
-  explicit OffsetLimiter(bool is_strict) : is_strict_(is_strict) {}
-
   /// Records that a packet over `route` gave the upper bound `bound`.
   void add_packet(std::uint64_t route, Duration bound, TimePoint now);
   /// Follows `add_packet` for a packet that was faster than all before it. Suspects a step if,
@@ -64,7 +61,6 @@ class OffsetLimiter {
 
   absl::InlinedVector<Route, 2> routes_;  ///< That of the last packet is first.
   std::optional<Suspicion> suspicion_;
-  bool is_strict_;
 };
 
 }  // namespace roamlink

@@ -22,6 +22,8 @@ constexpr Duration kQueueDirectionLifetime = 5s;
 // No route with a longer RTT meets the default deadline. A full queue gives such an RTT too, and
 // repeats it as a base delay does.
 constexpr Duration kMaxServerRtt = kUsualRtt + 2 * kDelayJitter;
+// One answer can complete several round trips, which are one measurement.
+constexpr Duration kMinConfirmationInterval = 100ms;
 // By which two estimates of one offset differ through jitter.
 constexpr OffsetRange kTolerance{-2 * kDelayJitter, 2 * kDelayJitter};
 
@@ -79,6 +81,7 @@ void PeerClock::record_report(const ClockReport& report) {
   if (send_time_ < std::max(report_send_time_, min_peer_time_)) return;
   report_time_ = arrival_time_;
   report_send_time_ = send_time_;
+  distrusts_reference_ = false;
   peer_offsets_.clear();
   for (const ClockReading& reading : report) {
     const Duration lower = reading.timestamp * kTimestampTick - send_time_.since_origin;
@@ -119,14 +122,16 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
       round_trip_count_ < kInitialRoundTripCount) {
     ++round_trip_count_;
   }
-  if (is_strict_ && server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt)
-    update_common_offsets();
+  if (server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt) update_common_offsets();
   is_bounded_ = true;
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
-  if (upper - lower <= filter_.get_estimate(arrival_time_)->proven.get_width() + 2 * kDelayJitter)
-    outbound_detour_ = baseline.outbound_detour;
-  record_queue_direction({lower, upper}, baseline);
   is_unverified_ = false;
+  if (upper - lower <= filter_.get_estimate(arrival_time_)->proven.get_width() + 2 * kDelayJitter) {
+    outbound_detour_ = baseline.outbound_detour;
+    may_have_inbound_queue_ = baseline.max_inbound_excess > Duration{} && !result.is_recurring;
+    is_unverified_ = may_have_inbound_queue_ && server_offset_ && upper - lower <= kUsualRtt;
+  }
+  record_queue_direction({lower, upper}, baseline);
   if (result.is_idle && !baseline.is_mixed) record_idle_trip({lower, upper}, result.is_recurring);
   update_offset();
   return std::max(to_local_time(arrival_time) - send_time, Duration{});
@@ -168,14 +173,17 @@ void PeerClock::record_queue_direction(const OffsetRange& bounds, const RouteBas
     const Duration delay = std::max(bounds.get_width() - baseline.max_outbound_excess, {}) / 2;
     // An RTT passes through the reported one also while a queue moves to the inbound direction.
     const bool has_inbound_queue =
-        is_strict_ &&
         bounds.upper - filter_.get_estimate(arrival_time_)->proven.upper > kTolerance.upper;
     // Jitter alone can report a shorter queue, in either direction.
     const bool is_explained = !has_inbound_queue &&
                               baseline.max_outbound_excess > 2 * kAsymmetryMargin &&
                               std::chrono::abs(delay - baseline.max_base_delay) <= kDelayJitter;
-    if (is_explained) inbound_delay_ = baseline.max_base_delay;
-    if (is_explained || arrival_time_ < idle_inbound_end_time_)
+    // A report is seconds old, so changing queues in both directions can match it once by chance.
+    if (!is_explained) explained_time_ = kNever;
+    if (is_explained) explained_time_ = std::min(explained_time_, arrival_time_);
+    const bool is_confirmed = arrival_time_ - kMinConfirmationInterval >= explained_time_;
+    if (is_confirmed) inbound_delay_ = baseline.max_base_delay;
+    if (is_confirmed || arrival_time_ < idle_inbound_end_time_)
       idle_inbound_end_time_ = arrival_time_ + kQueueDirectionLifetime;
   }
 }
@@ -200,9 +208,8 @@ void PeerClock::handle_local_discontinuity(TimePoint now) {
 }
 
 void PeerClock::record_step() {
-  discard_peer_reference();
   report_send_time_ = {Duration::min()};
-  distrusts_servers_ = true;
+  distrusts_reference_ = distrusts_servers_ = true;
   route_offset_.reset();
   idle_inbound_end_time_ = kDistantPast;
   round_trip_count_ = 0;
@@ -211,13 +218,6 @@ void PeerClock::record_step() {
 void PeerClock::discard_bounds() {
   filter_.discard_bounds();
   limiter_.discard_bounds();
-}
-
-void PeerClock::discard_peer_reference() {
-  std::erase_if(peer_offsets_, [](const DeviceClock::Offset& offset) {
-    return offset.source == ClockSource::kReference;
-  });
-  reference_offset_.reset();
 }
 
 void PeerClock::update_common_offsets() {
@@ -249,7 +249,7 @@ void PeerClock::update_common_offsets() {
   }
   // A common server's own error cancels out.
   server_offset_ = server_offsets.empty() ? pool_offset : combine_estimates(server_offsets);
-  if (is_strict_ && server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt) {
+  if (server_offset_ && server_offset_->proven.get_width() > kMaxServerRtt) {
     Duration limit = server_offset_->proven.lower + 2 * kUsualLinkDelay;
     // A usual RTT of the connection shows that the servers are distant instead.
     const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
@@ -261,7 +261,7 @@ void PeerClock::update_common_offsets() {
   const OffsetEstimate expected = *previous_offset + change + kTolerance + kTolerance;
   // Only a device that has discarded its bounds lowers a proven one. A queue may keep it from
   // measuring the step.
-  const bool has_widened = is_strict_ && server_offset_->proven.lower < expected.proven.lower &&
+  const bool has_widened = server_offset_->proven.lower < expected.proven.lower &&
                            server_offset_->likely.lower < expected.likely.lower;
   if (has_widened) needs_restart_ = is_unverified_ = true;
   if (!server_offset_->likely.overlaps(expected.likely)) {
@@ -278,8 +278,8 @@ OffsetRange PeerClock::apply_reference(const OffsetRange& proven) {
   const OffsetRange reference =
       reference_offset_->proven + DriftRange{}.get_change(arrival_time_ - comparison_time_);
   if (proven.overlaps(reference)) return proven.narrow_to(reference);
-  device_.record_reference_conflict();
-  discard_peer_reference();
+  if (!std::exchange(distrusts_reference_, true)) device_.record_reference_conflict();
+  reference_offset_.reset();
   return proven;
 }
 
@@ -296,14 +296,15 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
   OffsetRange likely = proven.narrow_to(server.likely);
   if (is_precise &&
       (filter_.has_supporting_route() || measured.likely.lower <= likely.lower + kAsymmetryMargin))
-    likely = likely.narrow_to(measured.likely);
+    likely = likely.narrow_to(measured.likely +
+                              OffsetRange{may_have_inbound_queue_ ? -kDelayJitter : 0ms, 0ms});
   // Unless the connection's round trips are much slower, they are as credible as those to the
   // servers, which may all have met a queue or precede a step.
   if (measured.proven.get_width() <
       std::max(server.proven.get_width() + 2 * kAsymmetryMargin, kUsualRtt)) {
     Duration limit = measured.likely.lower;
     // While a queue drains, packets narrow the range below every RTT, and its midpoint is too high.
-    if (!is_strict_ || filter_.has_supporting_route()) {
+    if (filter_.has_supporting_route()) {
       if (measured.likely.get_width() > 2 * kDelayJitter)
         limit = std::max(limit, measured.proven.get_midpoint());
       limit += std::max(outbound_detour_ / 2, may_be_asymmetric_ ? 2 * kDelayJitter : Duration{});
@@ -319,17 +320,18 @@ void PeerClock::update_offset() {
   const std::optional<OffsetEstimate> measured = filter_.get_estimate(arrival_time_);
   if (!measured) return;
   if (compared_sample_count_ != device_.get_sample_count()) update_common_offsets();
-  const OffsetRange bounds = apply_reference(measured->proven);
+  const OffsetRange referenced = apply_reference(measured->proven);
+  const OffsetRange bounds = distrusts_reference_ ? measured->proven : referenced;
   auto [proven, likely] = apply_servers({bounds, bounds.narrow_to(measured->likely)});
   if (!server_offset_ && arrival_time_ < idle_inbound_end_time_)
     likely.lower = std::clamp(measured->proven.upper - inbound_delay_, likely.lower, likely.upper);
   offset_ = likely.get_midpoint();
   max_error_ = offset_ - std::max(proven.lower, likely.lower - kAsymmetryMargin);
-  if (reference_offset_) {
-    limiter_.discard_bounds();
-    return;
-  }
-  if (is_strict_ && needs_restart_ && server_offset_)
+  // With references, no assumption about the route may admit a frame.
+  if (reference_offset_) max_error_ = std::max(max_error_, offset_ - referenced.lower);
+  // The limiter guards only a bound that rests on the connection's packets.
+  if (bounds.lower > measured->proven.lower) return limiter_.discard_bounds();
+  if (needs_restart_ && server_offset_)
     max_error_ = std::max(max_error_, offset_ - server_offset_->likely.lower + kAsymmetryMargin);
   if (route_offset_) max_error_ = std::max(max_error_, offset_ - *route_offset_ + kDelayJitter);
   max_error_ = offset_ - limiter_.limit_offset(offset_ - max_error_, distrusts_servers_);
@@ -362,6 +364,7 @@ bool PeerClock::is_drift_critical(Duration slack) const {
 }
 
 bool PeerClock::needs_report(TimePoint now) const {
+  if (reference_offset_ && distrusts_reference_) return true;
   const bool is_urgent =
       reference_offset_ || distrusts_servers_ || max_error_ > kAsymmetryMargin + kDelayJitter;
   return now - report_time_ > (is_urgent ? kMinReportInterval : kReportInterval);

@@ -29,10 +29,8 @@ class PeerClock {
  public:
   /// `device` must outlive the clock. `handshake_time` is when this device first sent its handshake
   /// message. The peer sent all its packets after that, which gives the first lower bound.
-  /// `is_strict` adds the rules that docs/clock.md lists for the second call core. They lower the
-  /// offset in more cases of doubt.
-  PeerClock(DeviceClock& device, TimePoint handshake_time, bool is_strict = false)
-      : device_(device), handshake_time_(handshake_time), is_strict_(is_strict) {}
+  PeerClock(DeviceClock& device, TimePoint handshake_time)
+      : device_(device), handshake_time_(handshake_time) {}
 
   /// Returns the timestamp of a packet that is sent at `now`.
   [[nodiscard]] static std::uint32_t make_timestamp(TimePoint now);
@@ -83,7 +81,6 @@ class PeerClock {
   /// Distrusts the offsets of both devices, which may not have noticed the step.
   void record_step();
   void discard_bounds();
-  void discard_peer_reference();
   /// Compares the offsets of both devices.
   void update_common_offsets();
   /// These narrow the ranges of the connection's own packets.
@@ -103,11 +100,9 @@ class PeerClock {
 
   DeviceClock& device_;
   TimePoint handshake_time_;
-  bool is_strict_;
   /// Of the local time minus the peer's, as are all offsets here.
-  OffsetFilter filter_{2 * kUsualLinkDelay, kMaxDoubt,
-                       is_strict_ ? 2 * kAsymmetryMargin : Duration::max()};
-  OffsetLimiter limiter_{is_strict_};
+  OffsetFilter filter_{2 * kUsualLinkDelay, kMaxDoubt, 2 * kAsymmetryMargin};
+  OffsetLimiter limiter_;
 
   /// Of the last inbound packet.
   TimePoint arrival_time_ = kDistantPast;
@@ -131,6 +126,7 @@ class PeerClock {
   /// The base delay of inbound packets, and until when they are known to meet no queue.
   Duration inbound_delay_{};
   TimePoint idle_inbound_end_time_ = kDistantPast;
+  TimePoint explained_time_ = kNever;  ///< Since when round trips have suggested that.
   Duration unmeasured_queue_{};
   /// Of the fastest round trips, whose midpoint is too low by up to half of it.
   Duration outbound_detour_{};
@@ -141,12 +137,17 @@ class PeerClock {
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
   bool is_bounded_ = true;
+  /// A step or a conflict followed the peer's last report, so `reference_offset_` only lowers the
+  /// offset by which frames expire.
+  bool distrusts_reference_ = false;
   /// `server_offset_` has not agreed with a round trip since a step.
   bool distrusts_servers_ = false;
   /// `server_offset_` shows a step, so the next round trip replaces the bounds of earlier packets.
   bool needs_restart_ = false;
   /// The two directions of the last round trip may have crossed servers at different distances.
   bool may_be_asymmetric_ = false;
+  /// The fastest round trip has not recurred, and the links reported an inbound queue with it.
+  bool may_have_inbound_queue_ = false;
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   /// A packet was faster than all before it, which a step explains as well as a faster route.
   bool is_unverified_ = true;

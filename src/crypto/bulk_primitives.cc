@@ -1,11 +1,14 @@
 #include "crypto/bulk_primitives.h"
 
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <memory>
+
+#include "base/thread_object.h"
 
 namespace roamlink {
 namespace {
@@ -17,6 +20,12 @@ void require_success(bool is_successful) {
   if (!is_successful) std::abort();
 }
 
+// OpenSSL's exit handler would free the algorithms before a global Endpoint closes. Only its first
+// initialization in the process can omit that handler.
+[[gnu::constructor]] void omit_openssl_cleanup() {
+  require_success(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
+}
+
 struct Algorithms {
   /// Private, so that the system's configuration cannot remove an algorithm.
   OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
@@ -24,13 +33,17 @@ struct Algorithms {
   EVP_MAC* poly1305 = EVP_MAC_fetch(library, "Poly1305", nullptr);
 };
 
+const Algorithms& get_algorithms() {
+  static const Algorithms kAlgorithms;
+  return kAlgorithms;
+}
+
 class Contexts {
  public:
-  explicit Contexts(const Algorithms& algorithms)
-      : mac_(EVP_MAC_CTX_new(algorithms.poly1305), EVP_MAC_CTX_free) {
-    require_success(
-        cipher_ && mac_ &&
-        EVP_EncryptInit_ex2(cipher_.get(), algorithms.chacha20, nullptr, nullptr, nullptr) == 1);
+  Contexts() : mac_(EVP_MAC_CTX_new(get_algorithms().poly1305), EVP_MAC_CTX_free) {
+    require_success(cipher_ && mac_ &&
+                    EVP_EncryptInit_ex2(cipher_.get(), get_algorithms().chacha20, nullptr, nullptr,
+                                        nullptr) == 1);
   }
 
   [[nodiscard]] EVP_CIPHER_CTX* get_cipher() const { return cipher_.get(); }
@@ -42,11 +55,7 @@ class Contexts {
   std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> mac_;
 };
 
-const Contexts& get_thread_contexts() {
-  static const Algorithms kAlgorithms;
-  thread_local const Contexts kContexts(kAlgorithms);
-  return kContexts;
-}
+const Contexts& get_thread_contexts() { return get_thread_object<Contexts>(); }
 
 }  // namespace
 

@@ -99,6 +99,12 @@ bool PoolMap::continues_servers_of(const PoolMap& earlier) const {
          std::ranges::all_of(contents_.servers, is_consistent);
 }
 
+bool PoolMap::has_newer_servers_than(const PoolMap& other) const {
+  return std::tuple(contents_.generation, continues_servers_of(other), get_epoch()) >
+         std::tuple(other.contents_.generation, other.continues_servers_of(*this),
+                    other.get_epoch());
+}
+
 const ServerInfo* PoolMap::find_server(ServerId id) const {
   const auto server = std::ranges::lower_bound(contents_.servers, id, {}, &ServerInfo::id);
   return server != contents_.servers.end() && server->id == id ? &*server : nullptr;

@@ -107,6 +107,10 @@ class PoolMap {
   /// Returns whether the servers of this map equal those of `earlier`, or result from them by
   /// membership changes.
   [[nodiscard]] bool continues_servers_of(const PoolMap& earlier) const;
+  /// Returns whether the servers of this map are more recent than those of `other`: by generation,
+  /// then by membership changes, then by epoch. Revocations that an outdated copy of the fleet
+  /// directory lacks make its epochs lower, so those alone do not tell.
+  [[nodiscard]] bool has_newer_servers_than(const PoolMap& other) const;
   /// Returns null if the map has no such server.
   [[nodiscard]] const ServerInfo* find_server(ServerId id) const;
   [[nodiscard]] const ServerInfo* find_server(std::string_view name) const;

@@ -38,6 +38,15 @@ constexpr Duration kSolicitationMemory = 90s;
 constexpr std::size_t kMaxOutdatedNeighborCount = 64;
 constexpr std::size_t kMaxStoredNonceCount = 1024;
 
+AddressFamily get_preferred_family(std::span<const SocketAddress> addresses) {
+  // A wildcard address may stand for IPv4 through NAT64, which carries no multicast.
+  return std::ranges::min(addresses, {},
+                          [](const SocketAddress& address) {
+                            return std::pair(is_wildcard_address(address), address.get_family());
+                          })
+      .get_family();
+}
+
 }  // namespace
 
 BeaconClient::BeaconClient(DirectoryContext& context)
@@ -83,6 +92,15 @@ void BeaconClient::announce_pool_map(TimePoint now) {
   for (Link& link : links_) schedule_announcements(link, /*is_optional=*/true, now);
 }
 
+void BeaconClient::announce_device(TimePoint now) {
+  for (Link& link : links_) {
+    if (link.is_scheduled_exempt && link.scheduled_count > 0) continue;
+    link.scheduled_count = 0;
+    schedule_announcements(link, /*is_optional=*/false, now);
+    link.is_scheduled_exempt = true;
+  }
+}
+
 void BeaconClient::set_offered_uplinks(LinkId link, const UplinkOffers& uplinks, TimePoint now) {
   Link* state = find_link(link);
   if (state == nullptr) return;
@@ -98,6 +116,7 @@ void BeaconClient::schedule_announcements(Link& link, bool is_optional, TimePoin
   link.scheduled_time = now + generate_jitter(context_.get_random(), kScheduledJitter);
   link.scheduled_count = link.is_mesh ? kMeshScheduledCount : 1;
   link.is_scheduled_optional = is_optional;
+  link.is_scheduled_exempt = false;
 }
 
 void BeaconClient::announce_link(Link& link, TimePoint now) {
@@ -155,11 +174,7 @@ void BeaconClient::solicit_uplinks(std::uint8_t attempt, TimePoint now) {
 
 void BeaconClient::multicast_beacon(Link& link, const Beacon& beacon, bool uses_every_family,
                                     TimePoint now) {
-  // A wildcard address may stand for IPv4 through NAT64, which carries no multicast.
-  const AddressFamily preferred_family =
-      std::ranges::min(link.addresses, {}, [](const SocketAddress& address) {
-        return std::pair(is_wildcard_address(address), address.get_family());
-      }).get_family();
+  const AddressFamily preferred_family = get_preferred_family(link.addresses);
   if (beacon.kind == BeaconKind::kQuery &&
       link.multicast_budget.get_available_time(kReservedMulticastCount + 1, now) > now) {
     return;
@@ -287,7 +302,11 @@ void BeaconClient::advance(TimePoint now) {
   for (Link& link : links_) {
     if (now < link.scheduled_time) continue;
     link.scheduled_time = --link.scheduled_count == 0 ? kNever : now + kScheduledInterval;
-    if (!link.is_scheduled_optional || link.periodic_budget.try_consume(1, now)) {
+    if (link.is_scheduled_exempt) {
+      link.announcement_time = now;
+      send_beacon({link.id, get_beacon_group(get_preferred_family(link.addresses))},
+                  {.uplinks = link.uplinks}, now);
+    } else if (!link.is_scheduled_optional || link.periodic_budget.try_consume(1, now)) {
       announce_link(link, now);
     }
   }

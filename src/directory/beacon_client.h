@@ -27,6 +27,7 @@ class BeaconClient {
   /// Tells the neighbors on every link that this device has a new pool map.
   void announce_pool_map(TimePoint now);
 
+  void announce_device(TimePoint now);
   void send_query(DeviceId peer, TimePoint now);
   void send_version_1_query(DeviceId peer, TimePoint now);
   [[nodiscard]] std::optional<std::uint8_t> find_outdated_version(DeviceId peer,
@@ -56,6 +57,8 @@ class BeaconClient {
     unsigned scheduled_count = 0;
     /// They are of use only if the link's periodic budget shows that few others have announced.
     bool is_scheduled_optional = false;
+    /// They replace the queries of a whole group, so they are sent whatever the budget.
+    bool is_scheduled_exempt = false;
 
     UplinkOffers uplinks;
     TimePoint solicitation_time = kDistantPast;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/lease_rtt.h"
 #include "base/time_util.h"
 #include "clock/device_clock.h"
 #include "wire/relay_messages.h"
@@ -27,8 +28,8 @@ class BindingState {
   /// Returns the request that `response` answers. Returns `std::nullopt` and changes nothing if it
   /// is a duplicate, is outdated or is for another binding.
   std::optional<Request> handle_response(const BindResponse& response, TimePoint now);
-  /// Continues from `challenge`, which answered a request in the other address family.
-  void adopt_challenge(const BindResponse& challenge);
+  /// Continues from `challenge`, which answered a request in the other address family after `rtt`.
+  void adopt_challenge(const BindResponse& challenge, Duration rtt);
 
   /// The outstanding request fails at `timeout_time`, and is duplicated at `hedge_time`.
   void set_timers(TimePoint timeout_time, TimePoint hedge_time);
@@ -63,6 +64,8 @@ class BindingState {
   /// Returns the RTT without queues: the lowest sample, or `LinkDelays::base_rtt`.
   /// Returns `Duration::max()` before the first sample.
   [[nodiscard]] Duration get_min_rtt() const { return delays_.base_rtt.value_or(lowest_rtt_); }
+  /// Returns the value of `BindRequest::base_rtt`.
+  [[nodiscard]] Duration get_lease_rtt() const { return lease_rtt_.get_base_rtt(); }
   [[nodiscard]] const LinkDelays& get_delays() const { return delays_; }
   void set_delays(const LinkDelays& delays) { delays_ = delays; }
 
@@ -84,6 +87,7 @@ class BindingState {
   std::optional<Duration> smoothed_rtt_;
   Duration rtt_variation_{};
   Duration lowest_rtt_ = Duration::max();
+  LeaseRtt lease_rtt_;
   LinkDelays delays_;
   TimePoint timeout_time_ = kNever;
   TimePoint hedge_time_ = kNever;

@@ -12,6 +12,9 @@ constexpr std::uint8_t kRevocationsFormatVersion = 3;
 /// maps.
 constexpr std::uint8_t kMapBundleMarker = 0xff;
 constexpr std::size_t kMaxLengthSize = 10;
+/// The fingerprints of the identity's map and of the stored one. It names both, because either of
+/// the two writes can fail alone.
+constexpr std::string_view kInitialMapCacheKey = "initial-map-fingerprint";
 /// Release 0.3.0 stored one other map under this key.
 constexpr std::string_view kLegacyOtherMapCacheKey = "other-pool-map";
 
@@ -68,9 +71,28 @@ std::shared_ptr<const PoolMap> decode_stored_map(ByteView encoded, const Authori
   return PoolMap::merge_revocations(map, *revocations);
 }
 
-void store_map(const PoolMap& map, const AuthorityKey& key, StateCache& cache) {
-  const Bytes revocations = encode_revocations(map.get_revocations(), key);
+Bytes encode_fingerprints(const PoolMap& initial, const PoolMap& stored) {
+  Bytes encoded(2 * sizeof(std::uint64_t));
+  ByteWriter writer(encoded);
+  writer.write(initial.get_fingerprint());
+  writer.write(stored.get_fingerprint());
+  return encoded;
+}
+
+/// Returns whether the device follows `stored` rather than `initial`, the map of its identity.
+bool outranks_initial_map(const PoolMap& stored, const PoolMap& initial, StateCache& cache) {
+  if (stored.get_fingerprint() == initial.get_fingerprint()) return true;
+  // The device has left this very map for the stored one.
+  if (cache.load_value(kInitialMapCacheKey) == encode_fingerprints(initial, stored)) {
+    return !initial.is_successor_of(stored);
+  }
+  return stored.has_newer_servers_than(initial);
+}
+
+void store_map(const PoolMap& map, const DeviceIdentity& identity, StateCache& cache) {
+  const Bytes revocations = encode_revocations(map.get_revocations(), identity.authority_key);
   cache.store_value(kRevocationsCacheKey, revocations);
+  cache.store_value(kInitialMapCacheKey, encode_fingerprints(*identity.pool_map, map));
   if (map.get_other_maps().empty() && map.get_revocations() == map.get_contents().revocations) {
     return cache.store_value(kPoolMapCacheKey, map.get_encoded());
   }
@@ -117,8 +139,9 @@ std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identi
   const auto legacy_map = decode_map(cache.load_value(kLegacyPoolMapCacheKey));
   for (const auto& stored : {newest_map, legacy_map}) {
     if (!stored) continue;
-    const bool is_preferred = stored->get_epoch() > map->get_epoch() ||
-                              stored->get_fingerprint() == map->get_fingerprint();
+    const bool is_preferred = map == identity.pool_map && stored == newest_map
+                                  ? outranks_initial_map(*stored, *map, cache)
+                                  : stored->has_newer_servers_than(*map);
     map = is_preferred ? PoolMap::merge_revocations(stored, *map)
                        : PoolMap::merge_revocations(map, *stored);
   }
@@ -128,14 +151,14 @@ std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identi
   if (has_stored_state && !newest_map && !revocations) return map->with_lost_revocations(true);
   if (revocations) map = PoolMap::merge_revocations(map, *revocations);
   if (has_stored_state || legacy_map || !map->get_revocations().is_empty())
-    store_map(*map, key, cache);
+    store_map(*map, identity, cache);
   return map;
 }
 
 std::shared_ptr<const PoolMap> restore_device_pool_map(const PoolMap& current,
                                                        const DeviceIdentity& identity,
                                                        StateCache& cache) {
-  store_map(current, identity.authority_key, cache);
+  store_map(current, identity, cache);
   return current.with_lost_revocations(false);
 }
 
@@ -154,7 +177,7 @@ std::shared_ptr<const PoolMap> merge_device_pool_map(const std::shared_ptr<const
   if (map == current) return map;
   // The damaged files stay, so that the next start knows of the loss too.
   if (current->has_lost_revocations()) return map->with_lost_revocations(true);
-  store_map(*map, identity.authority_key, cache);
+  store_map(*map, identity, cache);
   return map;
 }
 

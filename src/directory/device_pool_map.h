@@ -17,7 +17,7 @@ inline constexpr std::string_view kRevocationsCacheKey = "revocations";
 /// The cache key of a map that release 0.1.0 stored beside that of `kPoolMapCacheKey`.
 inline constexpr std::string_view kLegacyPoolMapCacheKey = "legacy-pool-map";
 
-/// Returns the map with the highest epoch in `identity` and `cache`, with all known revocations.
+/// Returns the map with the newest servers in `identity` and `cache`, with all known revocations.
 /// It `has_lost_revocations` if one of the two stored values is damaged and neither is intact.
 [[nodiscard]] std::shared_ptr<const PoolMap> load_device_pool_map(const DeviceIdentity& identity,
                                                                   StateCache& cache);

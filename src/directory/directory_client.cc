@@ -16,11 +16,11 @@ class DirectoryClient::Implementation {
  public:
   Implementation(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                  RandomSource& random, StateCache& cache, const InjectedDefects& defects,
-                 DropCounters& drop_counters, TimePoint now, std::uint64_t features)
+                 DropCounters& drop_counters, TimePoint now)
       : registry_(identity, sink, random, cache, defects, drop_counters, now),
         context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
-        relays_(context_, features),
+        relays_(context_),
         beacons_(context_),
         map_exchange_(context_),
         burst_timer_(random, now) {
@@ -40,7 +40,8 @@ class DirectoryClient::Implementation {
         is_from_relay = relays_.handle_datagram(route, datagram, now);
         report_link_health(route.link, now);
         burst_timer_.set_idle_limit(relays_.get_keepalive_interval());
-        registry_.handle_pool_epoch(relays_.get_reported_epoch(), now);
+        if (relays_.poll_epoch_decrease()) registry_.forget_reported_epochs();
+        registry_.handle_pool_epoch(relays_.poll_reported_epoch(), now);
         if (relays_.poll_quorum_restart()) handle_quorum_restart(now);
         break;
       case DatagramProtocol::kLocal:
@@ -162,9 +163,9 @@ class DirectoryClient::Implementation {
 DirectoryClient::DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity,
                                  DatagramSink& sink, RandomSource& random, StateCache& cache,
                                  const InjectedDefects& defects, DropCounters& drop_counters,
-                                 TimePoint now, std::uint64_t features)
+                                 TimePoint now)
     : implementation_(std::make_unique<Implementation>(identity, sink, random, cache, defects,
-                                                       drop_counters, now, features)) {}
+                                                       drop_counters, now)) {}
 
 DirectoryClient::~DirectoryClient() = default;
 
@@ -206,6 +207,15 @@ void DirectoryClient::poll_relay(LinkId link, TimePoint now) {
   implementation_->relays_.poll_relay(link, now);
 }
 
+void DirectoryClient::record_flow_report(LinkId link, TimePoint send_time) {
+  implementation_->relays_.record_flow_report(link, send_time);
+}
+
+void DirectoryClient::record_flow_timeout(LinkId link, TimePoint send_time, TimePoint now) {
+  implementation_->relays_.record_flow_timeout(link, send_time);
+  implementation_->finish_input(now);
+}
+
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
   implementation_->relays_.handle_clock_discontinuity(now);
   // An idle device resumes often, and its next burst is early enough.
@@ -229,6 +239,10 @@ void DirectoryClient::remove_route(ConnectionId connection) {
   implementation_->relays_.remove_route(connection);
 }
 
+void DirectoryClient::record_route_use(ConnectionId connection, TimePoint now) {
+  implementation_->relays_.record_route_use(connection, now);
+}
+
 void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint now) {
   implementation_->registry_.publish_record(content, has_path, now);
   implementation_->finish_input(now);
@@ -237,6 +251,10 @@ void DirectoryClient::publish_record(ByteView content, bool has_path, TimePoint 
 void DirectoryClient::keep_existing_record() {
   implementation_->registry_.keep_existing_record();
   implementation_->relays_.keep_existing_certificate();
+}
+
+void DirectoryClient::set_start_time(std::chrono::system_clock::time_point time) {
+  implementation_->registry_.set_start_time(time);
 }
 
 void DirectoryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
@@ -250,6 +268,11 @@ void DirectoryClient::request_certificate(DeviceId peer, bool uses_gateways, Tim
 }
 
 void DirectoryClient::withdraw_certificate() { implementation_->relays_.withdraw_certificate(); }
+
+void DirectoryClient::announce_device(TimePoint now) {
+  implementation_->beacons_.announce_device(now);
+  implementation_->finish_input(now);
+}
 
 void DirectoryClient::query_local_links(DeviceId peer, TimePoint now) {
   implementation_->beacons_.send_query(peer, now);
@@ -302,6 +325,10 @@ std::optional<ServerId> DirectoryClient::find_relay(const SocketAddress& address
 std::optional<SocketAddress> DirectoryClient::find_relay_address(LinkId link,
                                                                  ServerId server) const {
   return implementation_->relays_.find_relay_address(link, server);
+}
+
+TimePoint DirectoryClient::get_proof_time(ServerId server) const {
+  return implementation_->relays_.get_proof_time(server);
 }
 
 const SymmetricKey* DirectoryClient::find_hop_key(ServerId server) const {

@@ -107,10 +107,9 @@ using DirectoryEvent =
 /// bindings and the beacons. Performs no I/O and reads no clock.
 class DirectoryClient {
  public:
-  /// Bind requests list `features`; see wire/features.h.
   DirectoryClient(const std::shared_ptr<const DeviceIdentity>& identity, DatagramSink& sink,
                   RandomSource& random, StateCache& cache, const InjectedDefects& defects,
-                  DropCounters& drop_counters, TimePoint now, std::uint64_t features = 0);
+                  DropCounters& drop_counters, TimePoint now);
   ~DirectoryClient();
 
   /// Adds the link or replaces its configuration. Changed addresses are proven at once.
@@ -126,6 +125,10 @@ class DirectoryClient {
   void refresh_bindings(LinkId link, TimePoint now);
   /// Sends one proof on `link`, without repetitions, because nothing has been heard on it.
   void poll_relay(LinkId link, TimePoint now);
+  /// A relay has reported on the packet that a flow sent on `link` at `send_time`.
+  void record_flow_report(LinkId link, TimePoint send_time);
+  /// Such a report is overdue. If only the link's other address family works, it sends in that one.
+  void record_flow_timeout(LinkId link, TimePoint send_time, TimePoint now);
   /// The local clock has gained or lost an unknown time before `now`.
   void handle_clock_discontinuity(TimePoint now);
   /// Returns the clock that the round trips to the relays feed.
@@ -134,6 +137,8 @@ class DirectoryClient {
   /// Lets the home relays forward the media that is addressed to `connection`, on every link.
   void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);
   void remove_route(ConnectionId connection);
+  /// A relay that has lost the routes regains the most recently used ones first.
+  void record_route_use(ConnectionId connection, TimePoint now);
 
   /// Registers `content`, of at most `kMaxRecordSize` bytes, replacing any unacknowledged content.
   /// `has_path` is false if the device cannot reach its peers, which raises the update's priority.
@@ -141,6 +146,8 @@ class DirectoryClient {
   /// Makes `publish_record` write only if the pool has no valid record of this device, and
   /// `withdraw_certificate` spare a certificate that another process gave to a relay.
   void keep_existing_record();
+  /// See `EndpointSettings::start_time`.
+  void set_start_time(std::chrono::system_clock::time_point time);
   /// Ends with exactly one LookupCompleted. Concurrent lookups of one peer each get a result that
   /// was read after they started, in the order of their start.
   /// With `is_background`, retries only back off.
@@ -153,6 +160,8 @@ class DirectoryClient {
   /// Tells the home relays that this device stops, so that its callers wait for no keepalive.
   void withdraw_certificate();
 
+  /// Sends a beacon on the local links, because many neighbors are about to look for this device.
+  void announce_device(TimePoint now);
   /// Asks only the local links for the certificate and the address of `peer`.
   void query_local_links(DeviceId peer, TimePoint now);
   /// As `query_local_links`, in the format of wire version 1.
@@ -183,6 +192,9 @@ class DirectoryClient {
   [[nodiscard]] std::optional<ServerId> find_relay(const SocketAddress& address) const;
   /// Returns the address at which `link` reaches the relay `server`.
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  /// Returns the send time of the last proof that the home relay `server` has accepted, or
+  /// `kDistantPast`.
+  [[nodiscard]] TimePoint get_proof_time(ServerId server) const;
   /// Returns the key of the trailers of the home relay `server`, or null if it has no route table.
   [[nodiscard]] const SymmetricKey* find_hop_key(ServerId server) const;
   /// Sends `report`, about the binding of `link` at `server`, over `sending_link`. Sets its

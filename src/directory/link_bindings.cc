@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/address_family.h"
 #include "crypto/relay_authentication.h"
 #include "directory/server_address.h"
 
@@ -32,6 +33,12 @@ constexpr unsigned kMaxIncompleteCount = 4;
 constexpr unsigned kInitialProbeCount = 3;
 constexpr Duration kProbeInterval = 24s;
 
+// The default family is left if its RTT is this much longer than the other's, and is used again
+// within half of this.
+constexpr Duration kFamilyRttMargin = 20ms;
+// One lost flow report causes no probe, because the next one arrives within this time.
+constexpr Duration kFailureProbeDelay = 50ms;
+
 constexpr Duration kIsolatedBurstInterval = 60s;
 // An endpoint probes a suspect link, and a gateway measures its uplink, every 400 ms each.
 constexpr double kRefreshesPerSecond = 5;
@@ -42,10 +49,6 @@ constexpr Duration kSustainedRttTolerance = 10ms;
 
 // A challenge that reports an IPv6 address is this much larger than an unpadded request.
 constexpr std::size_t kIpv6PaddingSize = 4;
-
-AddressFamily get_other_family(AddressFamily family) {
-  return family == AddressFamily::kIpv4 ? AddressFamily::kIpv6 : AddressFamily::kIpv4;
-}
 
 Duration get_hedge_delay(const BindingState& state) {
   return std::max(kHedgeDelay, state.get_smoothed_rtt().value_or(0ms) * 3 / 2);
@@ -173,6 +176,87 @@ AddressFamily LinkBindings::select_working_family() const {
   return is_answering(other_family) ? other_family : family_;
 }
 
+bool LinkBindings::can_probe(const Slot& slot) const {
+  const auto relay = find_relay_address(slot.binding.server, get_other_family(slot.family));
+  return pool_.keys && !config_.is_relay_only && relay && relay->get_family() != slot.family;
+}
+
+LinkBindings::Slot* LinkBindings::find_nearest_slot(AddressFamily family) {
+  const auto get_rank = [family](const Slot& slot) {
+    return std::pair(slot.family != family, slot.state.get_min_rtt());
+  };
+  Slot* nearest = nullptr;
+  for (Slot& slot : slots_) {
+    if (slot.state.is_answering() && can_probe(slot) &&
+        (nearest == nullptr || get_rank(slot) < get_rank(*nearest)))
+      nearest = &slot;
+  }
+  return nearest;
+}
+
+bool LinkBindings::is_reference_slot(const Slot& slot) {
+  for (const HomeRelay& relay : pool_.relays) {
+    const Slot* first = find_slot(relay.binding.server);
+    if (first != nullptr && !relay.has_failed && first->assigned_family == preferred_family_ &&
+        can_probe(*first))
+      return first == &slot && slot.family == preferred_family_;
+  }
+  return false;
+}
+
+bool LinkBindings::needs_comparison(const Slot& slot) {
+  if (!is_reference_slot(slot)) return false;
+  // A binding in the other family that is faster may only have a nearer relay.
+  const auto is_as_slow = [&](const Slot& other) {
+    return other.family != slot.family &&
+           other.state.get_min_rtt() >= slot.state.get_min_rtt() - kFamilyRttMargin;
+  };
+  return preferred_family_ != default_family_ || std::ranges::none_of(slots_, is_as_slow);
+}
+
+void LinkBindings::compare_families(Slot& slot, TimePoint now) {
+  // The request that left with the probe has met the same queue.
+  if (!slot.probe_answer || slot.answer_time <= slot.probe_time) return;
+  const Duration gain = slot.state.get_min_rtt() - slot.probe_answer->rtt;
+  const Duration min_gain =
+      slot.family == default_family_ ? kFamilyRttMargin : -kFamilyRttMargin / 2;
+  if (gain > min_gain && is_reference_slot(slot))
+    set_preferred_family(get_other_family(slot.family), now);
+  slot.probe_answer.reset();
+}
+
+void LinkBindings::expect_answer(TimePoint send_time) {
+  if (const Slot* slot = find_nearest_slot(family_)) {
+    failure_detector_.expect_answer(send_time,
+                                    send_time + slot->state.get_min_rtt() + kFailureProbeDelay);
+  }
+}
+
+void LinkBindings::advance_failure_detector(TimePoint now) {
+  const FamilyFailureDetector::Action action = failure_detector_.poll_action(now);
+  if (action == FamilyFailureDetector::Action::kNone) return;
+  if (action == FamilyFailureDetector::Action::kChangeFamily) {
+    set_preferred_family(get_other_family(family_), now);
+  } else if (Slot* slot = find_nearest_slot(family_)) {
+    send_request(*slot, now);
+    send_probe(*slot, now);
+    const Slot& other = *find_nearest_slot(get_other_family(family_));
+    failure_detector_.record_probe(now + get_hedge_delay(other.state));
+  }
+}
+
+void LinkBindings::set_preferred_family(AddressFamily family, TimePoint now) {
+  preferred_family_ = family;
+  failure_detector_ = {};
+  fill_slots(now);
+  probe_count_ = 0;
+  for (Slot& slot : slots_) {
+    if (slot.family == slot.assigned_family) continue;
+    slot.probe_answer ? change_slot_family(slot, now) : send_probe(slot, now);
+  }
+  update_reachability();
+}
+
 bool LinkBindings::is_isolated() const {
   return config_.kind == LinkKind::kMesh && !reachability_.server_rtt;
 }
@@ -192,7 +276,9 @@ Duration LinkBindings::get_request_timeout(const BindingState& state) const {
 
 void LinkBindings::restart_bindings(TimePoint now) {
   const AddressFamily family = select_initial_family(config_);
-  family_ = preferred_family_ = find_local_address(family) ? family : get_other_family(family);
+  default_family_ = find_local_address(family) ? family : get_other_family(family);
+  family_ = preferred_family_ = default_family_;
+  failure_detector_ = {};
   slots_.clear();
   mapping_lifetime_ = {};
   probed_address_.reset();
@@ -212,10 +298,12 @@ void LinkBindings::restart_bindings(TimePoint now) {
 void LinkBindings::fill_slots(TimePoint now) {
   // A link without bindings counts as failed, and a gateway's is closed before a relay can answer.
   const bool have_all_failed = std::ranges::all_of(pool_.relays, &HomeRelay::has_failed);
+  // A change of the preferred family then moves only the first binding.
+  const std::size_t other_family_position = preferred_family_ == default_family_ ? 2 : 3;
   std::size_t live_relay_count = 0;
   for (const HomeRelay& relay : pool_.relays) {
     const bool uses_other_family =
-        !relay.has_failed && ++live_relay_count == 2 && !config_.is_relay_only;
+        !relay.has_failed && ++live_relay_count == other_family_position && !config_.is_relay_only;
     const std::optional<SocketAddress> address = find_relay_address(
         relay.binding.server,
         uses_other_family ? get_other_family(preferred_family_) : preferred_family_);
@@ -249,7 +337,7 @@ BindRequest LinkBindings::create_request(const SocketAddress& relay) {
           .serial = context_.get_identity().certificate.serial,
           .sequence = pool_.next_sequence++,
           .padding_size = may_use_ipv6 ? kIpv6PaddingSize : 0,
-          .features = pool_.features,
+          .features = kSupportedFeatures,
           .link_rank = pool_.link_ranks.at(to_underlying(link_))};
 }
 
@@ -265,6 +353,7 @@ void LinkBindings::send_request(Slot& slot, TimePoint now) {
   const RouteRegistration& routes = pool_.find_relay(slot.binding.server)->routes;
   BindRequest request = create_request(*relay);
   request.cookie = slot.state.get_cookie();
+  request.base_rtt = slot.state.get_lease_rtt();
   routes.sign_request(request);
   if (slot.state.needs_certificate()) {
     request.certificate = context_.get_encoded_certificate();
@@ -274,12 +363,15 @@ void LinkBindings::send_request(Slot& slot, TimePoint now) {
   send_message(*relay, request);
 }
 
-void LinkBindings::send_probe(Slot& slot) {
-  const auto relay = find_relay_address(slot.binding.server, get_other_family(slot.family));
-  if (!pool_.keys || config_.is_relay_only || !relay || relay->get_family() == slot.family) return;
-  const BindRequest request = create_request(*relay);
+void LinkBindings::send_probe(Slot& slot, TimePoint now) {
+  if (!can_probe(slot)) return;
+  const SocketAddress relay =
+      *find_relay_address(slot.binding.server, get_other_family(slot.family));
+  const BindRequest request = create_request(relay);
   slot.probe_sequence = request.sequence;
-  send_message(*relay, request);
+  slot.probe_time = now;
+  slot.probe_answer.reset();
+  send_message(relay, request);
 }
 
 void LinkBindings::send_periodic_probes(TimePoint now) {
@@ -294,10 +386,11 @@ void LinkBindings::send_periodic_probes(TimePoint now) {
     const AddressFamily family = get_other_family(slot.family);
     const bool lacks_observation =
         !probed_address_ && count_observations(family) < (family == AddressFamily::kIpv4 ? 2 : 1);
-    if (!slot.state.is_answering() || (slot.family == slot.assigned_family && !lacks_observation)) {
+    if (!slot.state.is_answering() ||
+        (slot.family == slot.assigned_family && !lacks_observation && !needs_comparison(slot))) {
       continue;
     }
-    send_probe(slot);
+    send_probe(slot, now);
     probe_time_ = now;
   }
   if (probe_time_ == now) ++probe_count_;
@@ -347,7 +440,10 @@ void LinkBindings::poll_relay(TimePoint now) {
   const auto get_rank = [this](const Slot& slot) {
     return std::pair(!is_advertised(slot), slot.state.get_last_request().send_time);
   };
-  send_request(*std::ranges::min_element(slots_, {}, get_rank), now);
+  Slot& slot = *std::ranges::min_element(slots_, {}, get_rank);
+  send_request(slot, now);
+  // A device that only listens has no flow whose reports could be overdue.
+  if (slot.family == family_) expect_answer(now);
 }
 
 void LinkBindings::withdraw_certificate() {
@@ -373,9 +469,8 @@ void LinkBindings::handle_proof_request(ServerId server, const ProofRequest& req
   const bool is_proof_in_flight = slot->state.get_unanswered_count() > 0 &&
                                   now - slot->state.get_last_request().send_time <= kMinTimeout;
   if (request.requires_cookie) slot->state.set_cookie(request.cookie);
-  // With flows, only a proof of the new cookie answers the media that waits.
-  const bool needs_new_proof = request.requires_cookie && pool_.features != 0;
-  if (!is_proof_in_flight || needs_new_proof) start_request(*slot, now);
+  // Only a proof of the new cookie answers the media that waits.
+  if (!is_proof_in_flight || request.requires_cookie) start_request(*slot, now);
 }
 
 bool LinkBindings::handle_response(const BindResponse& response, TimePoint now) {
@@ -394,10 +489,12 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   BindingState& state = slot.state;
   const std::optional<SocketAddress> old_address = state.get_observed_address();
   const bool was_proven = state.is_proven();
+  const bool was_answered = state.was_answered();
   const bool was_unreachable = !has_answering_relay();
   const std::optional<BindingState::Request> request = state.handle_response(response, now);
   if (!request) return false;
   const Duration rtt = now - request->send_time;
+  if (slot.family == family_) failure_detector_.record_answer(request->send_time);
   sample_clock(slot, response, request->send_time, now);
   reachability_.queueing_delay = rtt - state.get_min_rtt();
   reachability_.min_downlink_queue = state.get_delays().min_downlink_queue;
@@ -411,6 +508,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   relay.has_failed = false;
   relay.has_requested_certificate |= state.needs_certificate();
   if (state.is_proven() && request->send_time >= relay.epoch_time) {
+    relay.has_epoch_decreased |= response.pool_map_epoch < relay.epoch;
     relay.epoch = response.pool_map_epoch;
     relay.epoch_time = request->send_time;
   }
@@ -419,8 +517,7 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   if (state.is_proven())
     relay.routes.handle_answer(request->route_revision, response.covers_routes);
   // A relay that has lost its table gets the new one next, together with the certificate.
-  const bool starts_table =
-      pool_.features != 0 && state.is_proven() && relay.routes.awaits_new_table();
+  const bool starts_table = state.is_proven() && relay.routes.awaits_new_table();
   if ((needs_next_request(state) || has_old_routes) && !starts_table) start_request(slot, now);
 
   const bool has_new_mapping =
@@ -434,6 +531,9 @@ bool LinkBindings::handle_slot_response(Slot& slot, const BindResponse& response
   update_sustained_rtt(rtt, now);
   update_delays();
   update_reachability();
+  compare_families(slot, now);
+  // A call that has moved to a slow family cannot wait for the other answers.
+  if (!was_answered && slots_.size() > 1 && needs_comparison(slot)) send_probe(slot, now);
   // With fewer relays, the first burst would be too late to show the other family and the NAT.
   const bool is_complete =
       std::ranges::all_of(slots_, [](const Slot& each) { return each.state.is_proven(); });
@@ -467,24 +567,41 @@ void LinkBindings::refresh_other_slots(const Slot& slot, bool has_new_mapping, b
 
 void LinkBindings::handle_probe_response(Slot& slot, const BindResponse& response, TimePoint now) {
   slot.probe_sequence.reset();
+  const Duration rtt = now - slot.probe_time;
+  slot.probe_answer = {response, rtt};
+  if (slot.family == family_) {
+    // A binding without an RTT has never answered, so no answer of it is awaited.
+    const Duration min_rtt = slot.state.get_min_rtt();
+    failure_detector_.record_probe_answer(
+        min_rtt == Duration::max() ? kDistantPast
+                                   : slot.probe_time + std::max(rtt, min_rtt) + kFamilyRttMargin +
+                                         pool_.link_queue_delays.at(to_underlying(link_)));
+  }
   if (slot.family != slot.assigned_family ||
       slot.state.get_failure_count() >= kFamilyFailureCount) {
-    slot.family = get_other_family(slot.family);
-    slot.state.adopt_challenge(response);
-    probe_count_ = std::min(probe_count_, 1U);
-    probed_address_.reset();
-    start_request(slot, now);
+    change_slot_family(slot, now);
   } else {
     probed_address_ = response.observed_address;
+    compare_families(slot, now);
   }
   update_reachability();
+}
+
+void LinkBindings::change_slot_family(Slot& slot, TimePoint now) {
+  slot.family = get_other_family(slot.family);
+  slot.state.adopt_challenge(slot.probe_answer->challenge, slot.probe_answer->rtt);
+  slot.probe_answer.reset();
+  probe_count_ = std::min(probe_count_, 1U);
+  probed_address_.reset();
+  start_request(slot, now);
 }
 
 void LinkBindings::sample_clock(Slot& slot, const BindResponse& response, TimePoint send_time,
                                 TimePoint now) {
   if (response.status == BindStatus::kChallenge) return;
-  const std::optional<LinkDelays> delays = context_.get_clock().add_sample(
-      slot.binding.server, clock_route_, send_time, response.time, now);
+  const std::uint64_t route = 2 * clock_route_ + (slot.family == AddressFamily::kIpv6 ? 1 : 0);
+  const std::optional<LinkDelays> delays =
+      context_.get_clock().add_sample(slot.binding.server, route, send_time, response.time, now);
   if (delays) slot.state.set_delays(*delays);
 }
 
@@ -530,7 +647,7 @@ void LinkBindings::advance(TimePoint now) {
       bool& has_relay_failed = pool_.find_relay(slot.binding.server)->has_failed;
       has_relay_failed |= failure_count >= kWithdrawalFailureCount && has_answering_relay();
       // Either the server or the family may have failed.
-      if (failure_count >= kFamilyFailureCount) send_probe(slot);
+      if (failure_count >= kFamilyFailureCount) send_probe(slot, now);
       const bool is_hopeless = is_isolated() || has_relay_failed;
       if (failure_count <= (is_hopeless ? kIsolatedRetryCount : kMaxRetryCount)) {
         start_request(slot, now);
@@ -540,6 +657,7 @@ void LinkBindings::advance(TimePoint now) {
     }
   }
   if (has_failure) update_reachability();
+  advance_failure_detector(now);
 }
 
 void LinkBindings::withdraw_departing_relays(LinkReachability& reachability) const {
@@ -609,7 +727,8 @@ LinkReachability LinkBindings::compute_reachability() const {
 }
 
 void LinkBindings::update_reachability() {
-  family_ = select_working_family();
+  const AddressFamily family = select_working_family();
+  if (std::exchange(family_, family) != family) failure_detector_ = {};
   LinkReachability updated = compute_reachability();
   const auto get_fields = [](const LinkReachability& value) {
     return std::tie(value.reflexive_addresses, value.has_symmetric_nat, value.bindings,
@@ -621,7 +740,7 @@ void LinkBindings::update_reachability() {
 }
 
 TimePoint LinkBindings::get_next_timeout() const {
-  TimePoint timeout = kNever;
+  TimePoint timeout = failure_detector_.get_next_timeout();
   for (const Slot& slot : slots_) timeout = std::min(timeout, slot.state.get_next_timeout());
   return timeout;
 }

@@ -1,6 +1,17 @@
 #include "directory/record_publisher.h"
 
+#include <algorithm>
+
 namespace roamlink {
+namespace {
+
+constexpr std::string_view kGenerationCacheKey = "record-generation";
+// Clock generations count these intervals since `kClockGenerationOrigin`, which is faster than a
+// device starts.
+constexpr std::chrono::milliseconds kClockGenerationInterval{100};
+constexpr std::chrono::sys_days kClockGenerationOrigin{std::chrono::year{2025} / 1 / 1};
+
+}  // namespace
 
 static_assert(kMaxRecordSize == kMaxRecordContentSize);
 static_assert(kMaxCertificateSize <= kMaxRecordCertificateSize);
@@ -13,6 +24,32 @@ void RecordPublisher::publish_record(ByteView content, bool has_path) {
   } else if (phase_ == Phase::kIdle || phase_ == Phase::kPublishing) {
     start_update();
   }
+}
+
+void RecordPublisher::set_start_time(std::chrono::system_clock::time_point time) {
+  clock_generation_ = std::clamp<std::int64_t>(
+      (time - kClockGenerationOrigin) / kClockGenerationInterval, 0, kMaxClockGeneration);
+}
+
+std::uint64_t RecordPublisher::select_base_generation(std::uint64_t pool_generation) {
+  const Bytes encoded = cache_.load_value(kGenerationCacheKey).value_or(Bytes());
+  ByteReader reader(encoded);
+  const auto value = reader.read<std::uint64_t>();
+  // Servers refuse a larger increment, which only damage explains.
+  const std::uint64_t stored_generation =
+      reader.is_complete() && value <= std::max(pool_generation, kMaxClockGeneration) ? value : 0;
+  if (stored_generation != 0 && stored_generation <= pool_generation) return pool_generation;
+  const std::uint64_t generation =
+      std::max({pool_generation, stored_generation, clock_generation_});
+  // If the claim is abandoned and the clock is set back, the next start still claims no less.
+  if (generation > pool_generation) store_generation(generation);
+  return generation;
+}
+
+void RecordPublisher::store_generation(std::uint64_t generation) {
+  std::array<std::uint8_t, sizeof(generation)> encoded{};
+  ByteWriter(encoded).write(generation);
+  cache_.store_value(kGenerationCacheKey, encoded);
 }
 
 void RecordPublisher::enter_phase(Phase phase) {
@@ -50,10 +87,11 @@ void RecordPublisher::handle_reply(const RegistryReply& reply) {
   }
   if (reply.status != RegistryReplyStatus::kVersion) return;
   if (phase_ == Phase::kReadingVersion) {
-    version_ =
-        (std::max(version_, reply.version) / kVersionsPerGeneration + 1) * kVersionsPerGeneration;
+    const std::uint64_t generation = std::max(version_, reply.version) / kVersionsPerGeneration;
+    version_ = (select_base_generation(generation) + 1) * kVersionsPerGeneration;
     enter_phase(Phase::kClaimingGeneration);
   } else if (phase_ == Phase::kClaimingGeneration) {
+    store_generation(version_ / kVersionsPerGeneration);
     start_update();
   } else {
     enter_phase(Phase::kIdle);

@@ -67,7 +67,7 @@ class RegistryClient::Implementation {
                  .scheduler = RetryScheduler(random, is_naive_),
                  .nonces = NonceSequence(random),
                  .keys = load_pool_keys(cache, identity_->certificate)},
-        publisher_(channel_),
+        publisher_(channel_, cache),
         lookups_(channel_) {
     is_revoked_ = channel_.pool_map->is_revoked(identity_->certificate);
     if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
@@ -140,7 +140,12 @@ class RegistryClient::Implementation {
     next_timeout_ = std::min(next_timeout_, now);
   }
 
+  void forget_reported_epochs() { announced_epoch_ = PoolMapContents().epoch; }
+
   void keep_existing_record() { publisher_.keep_existing_record(); }
+  void set_start_time(std::chrono::system_clock::time_point time) {
+    publisher_.set_start_time(time);
+  }
 
   void start_lookup(DeviceId peer, TimePoint now, bool is_background) {
     lookups_.start_lookup(peer, now, is_background);
@@ -207,6 +212,7 @@ class RegistryClient::Implementation {
     /// If not 0, selects the next of the maps that `offered_fingerprint` combines.
     std::uint64_t selector = 0;
     std::uint64_t offered_fingerprint = 0;
+    std::size_t outdated_reply_count = 0;  ///< Of replies that lacked the announced map.
 
     /// Makes `download` that of `next_key`. Returns whether it was another one.
     bool select_download(DownloadKey next_key) {
@@ -474,7 +480,12 @@ class RegistryClient::Implementation {
       }
     }
     if (reply.epoch <= epoch && !has_unknown_map(reply)) {
-      if (announced_epoch_ > epoch) return;
+      // The server that announced an epoch may have lost that map, or be gone.
+      if (announced_epoch_ > epoch &&
+          ++map_request_->outdated_reply_count < channel_.pool_map->get_servers().size()) {
+        return;
+      }
+      announced_epoch_ = reply.epoch;
       map_request_.reset();
       if (channel_.pool_map->has_lost_revocations()) {
         set_pool_map(restore_device_pool_map(*channel_.pool_map, *identity_, cache_), now);
@@ -531,7 +542,7 @@ class RegistryClient::Implementation {
   LookupQueue lookups_;
   std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
   std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
-  std::uint64_t announced_epoch_ = 0;         ///< The highest that a server has reported.
+  std::uint64_t announced_epoch_ = 0;         ///< The highest that the servers still report.
   /// Of the last maps whose revocations the device has taken, oldest first.
   std::vector<std::uint64_t> known_fingerprints_;
   std::vector<std::uint64_t> neighbor_fingerprints_;  ///< The same for maps from neighbors.
@@ -592,7 +603,13 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
 
 void RegistryClient::repeat_update(TimePoint now) { implementation_->repeat_update(now); }
 
+void RegistryClient::forget_reported_epochs() { implementation_->forget_reported_epochs(); }
+
 void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
+
+void RegistryClient::set_start_time(std::chrono::system_clock::time_point time) {
+  implementation_->set_start_time(time);
+}
 
 void RegistryClient::start_lookup(DeviceId peer, TimePoint now, bool is_background) {
   implementation_->start_lookup(peer, now, is_background);

@@ -52,6 +52,8 @@ class RegistryClient {
   [[nodiscard]] const PoolMap& get_pool_map() const;
   /// Downloads the pool map if `epoch`, which an authenticated server reported, is newer.
   void handle_pool_epoch(std::uint64_t epoch, TimePoint now);
+  /// Makes any epoch after the first one count as new, because a server has lost its maps.
+  void forget_reported_epochs();
   /// Takes the revocations of an authentic map from any source, such as a peer, and adopts the map
   /// if it succeeds the current one. Returns whether either changed.
   bool adopt_pool_map(ByteView encoded, TimePoint now);
@@ -64,6 +66,7 @@ class RegistryClient {
   /// See the DirectoryClient methods with the same names.
   void publish_record(ByteView content, bool has_path, TimePoint now);
   void keep_existing_record();
+  void set_start_time(std::chrono::system_clock::time_point time);
   void start_lookup(DeviceId peer, TimePoint now, bool is_background = false);
   [[nodiscard]] bool is_revoked() const;
   [[nodiscard]] std::string_view get_pool_error() const;

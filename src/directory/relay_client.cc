@@ -22,11 +22,10 @@ constexpr std::size_t kMaxProofRequestCookieCount = 1024;
 
 }  // namespace
 
-RelayClient::RelayClient(DirectoryContext& context, std::uint64_t features)
+RelayClient::RelayClient(DirectoryContext& context)
     : context_(context),
       proof_request_cookies_(context.get_cache(), "proof-request-cookies",
                              kMaxProofRequestCookieCount) {
-  pool_.features = features;
   pool_.next_sequence = generate_random<std::uint16_t>(context.get_random());
   handle_pool_map_change(kDistantPast);
 }
@@ -61,19 +60,27 @@ void RelayClient::handle_pool_map_change(TimePoint now) {
 
 void RelayClient::add_route(ConnectionId connection, RouteSecret secret, TimePoint now) {
   routes_[connection] = secret;
+  route_use_times_[connection] = now;
   for (HomeRelay& relay : pool_.relays) relay.routes.record_change(connection);
   register_routes(now);
 }
 
 void RelayClient::remove_route(ConnectionId connection) {
   if (routes_.erase(connection) == 0) return;
+  route_use_times_.erase(connection);
   for (HomeRelay& relay : pool_.relays) relay.routes.record_change(connection);
+}
+
+void RelayClient::record_route_use(ConnectionId connection, TimePoint now) {
+  const auto entry = route_use_times_.find(connection);
+  if (entry != route_use_times_.end()) entry->second = now;
 }
 
 void RelayClient::register_routes(TimePoint now) {
   for (HomeRelay& relay : pool_.relays) {
-    if (!pool_.keys || !relay.routes.has_pending_addition() ||
-        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random())) {
+    if (!pool_.keys || !relay.routes.is_update_due() ||
+        !relay.routes.start_update(pool_.keys->binding_key, context_.get_random(),
+                                   route_use_times_)) {
       continue;
     }
     for (const auto& link : links_) {
@@ -93,6 +100,13 @@ void RelayClient::add_link(LinkId link, const LinkConfig& config, TimePoint now)
 
 void RelayClient::remove_link(LinkId link) { links_.at(to_underlying(link)).reset(); }
 
+bool RelayClient::poll_epoch_decrease() {
+  bool has_decreased = false;
+  for (HomeRelay& relay : pool_.relays)
+    has_decreased |= std::exchange(relay.has_epoch_decreased, false);
+  return has_decreased;
+}
+
 bool RelayClient::poll_quorum_restart() {
   const auto restart_count = std::ranges::count_if(pool_.relays, &HomeRelay::may_have_restarted);
   if (2 * restart_count <= std::ssize(pool_.relays)) return false;
@@ -103,7 +117,8 @@ bool RelayClient::poll_quorum_restart() {
 void RelayClient::send_burst(TimePoint now) {
   proof_request_cookies_.store_values_within_budget(now);
   for (HomeRelay& relay : pool_.relays) {
-    if (pool_.keys) relay.routes.start_update(pool_.keys->binding_key, context_.get_random());
+    if (pool_.keys)
+      relay.routes.start_update(pool_.keys->binding_key, context_.get_random(), route_use_times_);
   }
   for (const auto& link : links_) {
     if (link) link->send_burst(now);
@@ -128,6 +143,14 @@ void RelayClient::handle_link_return(LinkId link, TimePoint now) {
 
 void RelayClient::poll_relay(LinkId link, TimePoint now) {
   if (LinkBindings* bindings = find_link(link)) bindings->poll_relay(now);
+}
+
+void RelayClient::record_flow_report(LinkId link, TimePoint send_time) {
+  if (LinkBindings* bindings = find_link(link)) bindings->record_flow_report(send_time);
+}
+
+void RelayClient::record_flow_timeout(LinkId link, TimePoint send_time) {
+  if (LinkBindings* bindings = find_link(link)) bindings->expect_answer(send_time);
 }
 
 PoolMapStatus RelayClient::get_pool_map_status() const {
@@ -181,8 +204,7 @@ void RelayClient::request_certificate(DeviceId peer, bool uses_gateways) {
     if (!is_gateway_link(link) || uses_gateways) links.push_back(link);
   }
   // Each link starts at another server, so two links reach two with one request each.
-  const std::size_t server_count =
-      (pool_.features & kHopFeature) != 0 && links.size() > 1 ? 1 : kCertificateServerCount;
+  const std::size_t server_count = links.size() > 1 ? 1 : kCertificateServerCount;
   std::size_t first_index = certificate_request_count_++;
   for (const LinkId link : links) {
     for (std::size_t count = 0; count < std::min(server_count, servers.size()); ++count) {

@@ -13,13 +13,15 @@ namespace roamlink {
 class RelayClient {
  public:
   /// `context` must outlive the client.
-  explicit RelayClient(DirectoryContext& context, std::uint64_t features = 0);
+  explicit RelayClient(DirectoryContext& context);
 
   /// Nothing is sent before this call.
   void set_pool_keys(const PoolKeys& keys, TimePoint now);
   void handle_pool_map_change(TimePoint now);
-  /// Returns the highest pool map epoch that a relay has reported.
-  [[nodiscard]] std::uint64_t get_reported_epoch() const { return reported_epoch_; }
+  /// Returns the highest pool map epoch that a relay has reported since the last call, or 0.
+  [[nodiscard]] std::uint64_t poll_reported_epoch() { return std::exchange(reported_epoch_, 0); }
+  /// Returns whether a relay's epoch has decreased since the last call, as after a redeployment.
+  [[nodiscard]] bool poll_epoch_decrease();
   /// Returns whether most home servers may have restarted since the last true result. Only then can
   /// every copy of the device's record have been erased, or replaced by a backup.
   [[nodiscard]] bool poll_quorum_restart();
@@ -43,6 +45,8 @@ class RelayClient {
   void refresh_bindings(LinkId link, TimePoint now);
   void handle_link_return(LinkId link, TimePoint now);
   void poll_relay(LinkId link, TimePoint now);
+  void record_flow_report(LinkId link, TimePoint send_time);
+  void record_flow_timeout(LinkId link, TimePoint send_time);
   void refresh_all_bindings(TimePoint now);
   void handle_clock_discontinuity(TimePoint now);
   [[nodiscard]] const LinkReachability& get_reachability(LinkId link) const;
@@ -51,6 +55,7 @@ class RelayClient {
 
   void add_route(ConnectionId connection, RouteSecret secret, TimePoint now);
   void remove_route(ConnectionId connection);
+  void record_route_use(ConnectionId connection, TimePoint now);
 
   void request_certificate(DeviceId peer, bool uses_gateways);
   void withdraw_certificate();
@@ -59,6 +64,10 @@ class RelayClient {
   bool send_to_device(LinkId link, DeviceId peer, std::size_t home_index,
                       TrafficClass traffic_class, ByteView packet);
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(LinkId link, ServerId server) const;
+  [[nodiscard]] TimePoint get_proof_time(ServerId server) {
+    const HomeRelay* relay = pool_.find_relay(server);
+    return relay != nullptr ? relay->epoch_time : kDistantPast;
+  }
   [[nodiscard]] const SymmetricKey* find_hop_key(ServerId server);
   void send_link_report(LinkId link, LinkId sending_link, ServerId server, LinkReport report);
 
@@ -82,6 +91,7 @@ class RelayClient {
 
   DirectoryContext& context_;
   RouteMap routes_;
+  RouteUseTimes route_use_times_;
   PoolAccess pool_;
   std::array<std::unique_ptr<LinkBindings>, kMaxLinkCount> links_;
   ReplayMemory proof_request_cookies_;

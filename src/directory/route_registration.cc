@@ -1,16 +1,21 @@
 #include "directory/route_registration.h"
 
+#include <algorithm>
+#include <functional>
+#include <span>
+#include <vector>
+
 #include "base/random.h"
 #include "crypto/hop_authentication.h"
 
 namespace roamlink {
 
 void RouteRegistration::record_change(ConnectionId connection) {
-  changed_connections_.insert(connection);
-  has_pending_addition_ |= routes_->contains(connection);
-  // Bounds the removals that wait for a dead relay.
-  if (changed_connections_.size() > 2 * routes_->size() + RouteUpdate::kMaxRouteCount) {
-    restart_table();
+  if (routes_->contains(connection)) {
+    removals_.erase(connection);
+    additions_.insert(connection);
+  } else if (additions_.erase(connection) == 0) {
+    removals_.insert(connection);
   }
 }
 
@@ -18,26 +23,33 @@ void RouteRegistration::restart_table() {
   key_.reset();
   unacknowledged_update_ = {};
   ++revision_;
-  changed_connections_.clear();
-  for (const auto& [connection, secret] : *routes_) changed_connections_.insert(connection);
-  has_pending_addition_ = !routes_->empty();
+  additions_.clear();
+  removals_.clear();
+  for (const auto& [connection, secret] : *routes_) additions_.insert(connection);
 }
 
-bool RouteRegistration::start_update(const SymmetricKey& binding_key, RandomSource& random) {
-  if (!unacknowledged_update_.empty() || changed_connections_.empty()) return false;
-  RouteUpdate update;
-  auto connection = changed_connections_.begin();
-  for (std::size_t count = 0;
-       count < RouteUpdate::kMaxRouteCount && connection != changed_connections_.end();
-       ++count, ++connection) {
-    if (const auto route = routes_->find(*connection); route != routes_->end()) {
-      update.added.push_back({route->first, route->second});
-    } else {
-      update.removed.push_back(*connection);
-    }
+bool RouteRegistration::start_update(const SymmetricKey& binding_key, RandomSource& random,
+                                     const RouteUseTimes& use_times) {
+  if (!unacknowledged_update_.empty() || (additions_.empty() && removals_.empty())) return false;
+  constexpr std::size_t kMaxCount = RouteUpdate::kMaxRouteCount;
+  std::vector<std::pair<TimePoint, ConnectionId>> additions;
+  for (const ConnectionId connection : additions_) {
+    const auto entry = use_times.find(connection);
+    additions.emplace_back(entry == use_times.end() ? kDistantPast : entry->second, connection);
   }
-  changed_connections_.erase(changed_connections_.begin(), connection);
-  has_pending_addition_ &= !changed_connections_.empty();
+  // Removals get half of an update, so that they keep up with any rate of additions.
+  const std::size_t addition_count =
+      std::min(additions.size(), kMaxCount - std::min(removals_.size(), kMaxCount / 2));
+  const auto additions_end = additions.begin() + static_cast<std::ptrdiff_t>(addition_count);
+  std::ranges::partial_sort(additions, additions_end, std::greater());
+
+  RouteUpdate update;
+  for (const auto& [use_time, connection] : std::span(additions).first(addition_count)) {
+    update.added.push_back({connection, routes_->at(connection)});
+    additions_.erase(connection);
+  }
+  while (!removals_.empty() && addition_count + update.removed.size() < kMaxCount)
+    update.removed.push_back(removals_.extract(removals_.begin()).value());
 
   std::optional<RouteTableId> new_table;
   if (!key_) {

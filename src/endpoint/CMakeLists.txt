@@ -1,1 +1,1 @@
-roamlink_add_module(endpoint roamlink_gateway roamlink_selected_call_core roamlink_transfer)
+roamlink_add_module(endpoint roamlink_gateway roamlink_call_core roamlink_transfer)

@@ -35,6 +35,8 @@ constexpr Duration kBindingQueryInterval = 2s;
 constexpr Duration kBindingEvidenceDuration = 7s;
 // A name that the pool does not know may still be answered by a beacon within this time.
 constexpr Duration kUnknownPeerDelay = 2s;
+// Spares most frames the lookup of their route.
+constexpr Duration kRouteUseInterval = 500ms;
 
 /// Returns false for most calls of a group, which repeats them by itself.
 bool awaits_keepalive(const CallState& call) {
@@ -83,11 +85,9 @@ Result<void> Connection::send_frame(CallState& call, ByteView payload, FrameOpti
   return frames_.validate_frame(payload, options).map([&] {
     CallRate::Context context{call.id, call.entry.options, context_.events,
                               rank_source != nullptr ? *rank_source : context_.paths.random};
-    const bool has_flows = (LocalLinks::get_features() & kHopFeature) != 0;
-    if (!channel_ && has_flows) call.rate.report_bitrate(context, kMinimumBitrateShare);
-    if (!(channel_ ? channel_->admit_frame(call, context, now)
-                   : has_flows || call.rate.admit_frame(context, kMinimumBitrateShare, now))) {
-      call.rate.refuse_talkspurt(context, now);
+    if (!channel_) call.rate.report_bitrate(context, kMinimumBitrateShare);
+    if (channel_ && !channel_->admit_frame(call, context, now)) {
+      call.rate.report_refusal(context);
       ++call.next_sequence;
       ++call.stats.submitted_frame_count;
       ++call.stats.refused_frame_count;
@@ -106,8 +106,9 @@ float Connection::get_share(TimePoint now) const {
   return channel_ ? channel_->get_share(now) : kMinimumBitrateShare;
 }
 
-void Connection::set_retained(bool is_retained) {
+void Connection::set_retained(bool is_retained, bool is_retry) {
   is_retained_ = is_retained;
+  is_transfer_retry_ = is_retry;
   if (channel_) channel_->set_has_transfers(is_retained);
   if (gate_ && !is_retained) gate_->handle_release();
 }
@@ -138,6 +139,7 @@ void Connection::close(CloseReason reason, TimePoint now) {
 }
 
 void Connection::handle_revocation(TimePoint now) {
+  context_.peers.record_revocation(peer_);
   if (channel_) {
     context_.table.add_revoked_id(channel_->get_local_id());
     handle_reset(CloseReason::kRevoked, now);
@@ -145,7 +147,6 @@ void Connection::handle_revocation(TimePoint now) {
   }
   drop_keys();
   start_handshake(now);
-  is_peer_revoked_ = true;
 }
 
 void Connection::handle_reset(CloseReason reason, TimePoint now) {
@@ -157,15 +158,20 @@ void Connection::handle_reset(CloseReason reason, TimePoint now) {
 void Connection::start_handshake(TimePoint now) {
   const ConnectionId local_id = context_.table.generate_id();
   context_.table.add_id(local_id, *this);
-  initiator_ =
-      std::make_unique<HandshakeInitiator>(context_.paths, context_.keys, peer_, local_id, now);
+  initiator_ = std::make_unique<HandshakeInitiator>(
+      context_.paths, context_.keys, context_.pacer, peer_, local_id, [this] { request_advance(); },
+      now);
   connect_time_ = now;
-  is_peer_revoked_ = is_peer_unregistered_ = has_version_1_record_ = is_pool_impaired_ = false;
+  is_peer_unregistered_ = has_version_1_record_ = is_pool_impaired_ = false;
   if (const std::optional<Certificate> certificate = context_.peers.load_certificate(peer_)) {
     initiator_->set_certificate(*certificate, now);
   }
   for (const SocketAddress& address : context_.peers.get_addresses(peer_)) {
     initiator_->add_address(address, std::nullopt, now);
+  }
+  if (const PeerDirectory::Neighbor* neighbor = context_.peers.find_neighbor(peer_, now)) {
+    handle_certificate(neighbor->certificate, now);
+    record_local_route(neighbor->route, now);
   }
 }
 
@@ -173,6 +179,18 @@ void Connection::add_address(const SocketAddress& address, std::optional<LinkId>
                              TimePoint now) {
   if (initiator_) initiator_->add_address(address, link, now);
   if (channel_) channel_->add_hint(address, link);
+}
+
+void Connection::record_peer_binding(std::optional<ServerId> relay, TimePoint now) {
+  peer_binding_time_ = now;
+  if (!initiator_) return;
+  initiator_->record_presence(now);
+  if (relay) initiator_->prefer_relay(*relay);
+}
+
+void Connection::record_local_route(const Route& route, TimePoint now) {
+  if (initiator_) initiator_->record_presence(now);
+  add_address(route.remote, route.link, now);
 }
 
 void Connection::handle_certificate(const Certificate& certificate, TimePoint now) {
@@ -194,6 +212,8 @@ void Connection::handle_record(const Result<DirectoryRecord>& record, TimePoint 
     channel_->set_peer_candidates(std::move(*set), now);
     return;
   }
+  // A search spares the addresses at which an offline peer was, while its relays would reach it.
+  if (initiator_ && initiator_->is_searching() && !is_pool_impaired_) return;
   // The record may be from another start of the peer, so its addresses are only hints.
   for (const LinkCandidates& link : set->links) {
     for (const SocketAddress& address : link.reflexive_addresses) {
@@ -254,6 +274,10 @@ void Connection::establish_channel(CompletedHandshake handshake, TimePoint now) 
   frames_.forget_transmissions();
   channel_.emplace(std::move(channel));
   channel_->set_has_transfers(is_retained_);
+  // From now on, a group's key may reach the peer.
+  for (const CallState& call : calls_.get_calls()) {
+    if (call.member) context_.events.emplace_back(GroupMemberEvent{call.id});
+  }
   context_.table.add_id(channel_->get_local_id(), *this);
   context_.table.add_reset_token(channel_->get_peer_reset_token(), *this);
   for (const SocketAddress& address : context_.peers.get_addresses(peer_)) {
@@ -348,12 +372,33 @@ TimePoint Connection::await_keepalive(TimePoint now) {
   return std::max(start_time, binding_query_time_) + kBindingQueryInterval;
 }
 
+HandshakeInitiator::Demand Connection::get_handshake_demand() const {
+  using enum HandshakeInitiator::Demand;
+  HandshakeInitiator::Demand demand = is_retained_ && !is_transfer_retry_ ? kTransfer : kRetry;
+  for (const CallState& call : calls_.get_calls()) {
+    if (call.member && call.member->is_retry) continue;
+    const bool is_emergency = call.entry.options.priority == CallPriority::kEmergency;
+    demand = std::min(demand, is_emergency ? kEmergencyCall : kCall);
+  }
+  return demand;
+}
+
+void Connection::close_expired_calls(CloseReason reason, TimePoint now) {
+  std::vector<CallId> ids;
+  for (const CallState& call : calls_.get_calls()) {
+    // A group would take the reason as final, and never invite a replacement.
+    if (!call.member && now >= call.close_time) ids.push_back(call.id);
+  }
+  for (const CallId id : ids) calls_.close_call(id, reason);
+}
+
 TimePoint Connection::advance_handshake(TimePoint now) {
-  // A lookup that is still to come may find the certificate of a replacement.
-  const bool is_revoked =
-      is_peer_revoked_ || ((is_peer_unregistered_ || !context_.paths.links.has_reached_pool()) &&
-                           !initiator_->get_peer_serial() && context_.peers.is_revoked(peer_));
-  const bool is_unknown = (is_peer_unregistered_ || is_revoked) && !initiator_->get_peer_serial();
+  // The wait for the pacer says nothing about the peer.
+  connect_time_ = initiator_->get_start_time().value_or(now);
+  // Only the pool knows that a revoked peer has no replacement.
+  const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial();
+  if (!initiator_->get_peer_serial() && context_.peers.has_seen_revocation(peer_))
+    close_expired_calls(CloseReason::kRevoked, now);
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;
   const Duration timeout = is_pool_impaired_ ? kRebindDuration + kConnectTimeout : kConnectTimeout;
   // Version 1 answers no initiation of a later one, and an outdated neighbor is sent none.
@@ -375,18 +420,20 @@ TimePoint Connection::advance_handshake(TimePoint now) {
     return now;
   }
   if (now >= failure_time) {
-    const CloseReason reason = is_revoked ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
+    const CloseReason reason =
+        context_.peers.is_revoked(peer_) ? CloseReason::kRevoked : CloseReason::kUnknownPeer;
     if (is_unknown) calls_.close_calls(reason);
-    // Only the pool knows whether the peer has a replacement, for which a transfer must wait.
-    const bool is_final = is_unknown && is_peer_unregistered_;
-    release_transfers(is_final ? reason : CloseReason::kPeerUnreachable, now);
+    release_transfers(is_unknown ? reason : CloseReason::kPeerUnreachable, now);
     // A call that was opened later has its own timeout, and gets a new handshake.
     drop_keys();
     return now;
   }
-  initiator_->advance(now);
-  return std::min(
-      {failure_time, initiator_->get_next_timeout(), repeat_lookup(connect_time_, now)});
+  // Lookups follow the attempts that the pacer grants, and a search makes only one.
+  const bool skips_lookup =
+      initiator_->is_waiting() || (initiator_->is_searching() && lookup_time_ > connect_time_);
+  const TimePoint lookup_time = skips_lookup ? kNever : repeat_lookup(connect_time_, now);
+  initiator_->advance(get_handshake_demand(), now);
+  return std::min({failure_time, initiator_->get_next_timeout(), lookup_time});
 }
 
 TimePoint Connection::advance_channel(TimePoint now) {
@@ -401,6 +448,10 @@ TimePoint Connection::advance_channel(TimePoint now) {
     return now;
   }
   const bool has_new_paths = channel_->advance(now);
+  if (!channel_->can_defer_advance() && now - route_use_time_ >= kRouteUseInterval) {
+    context_.paths.directory.record_route_use(channel_->get_local_id(), now);
+    route_use_time_ = now;
+  }
   if (gate_->advance(channel_->has_confirmed_path(), now) || has_new_paths)
     context_.transfers.handle_paths_changed(peer_, now);
   // A member that has the call would take its timeout for a hang-up.

@@ -19,6 +19,7 @@ class ConnectionTable;
 struct ConnectionContext {
   const CoreContext& paths;
   const HandshakeKeys& keys;
+  HandshakePacer& pacer;
   PeerDirectory& peers;
   ConnectionTable& table;
   TransferManager& transfers;
@@ -86,8 +87,8 @@ class Connection final : private Channel::Owner {
   void flush_call(CallState& call, TimePoint now);
   /// Returns the share of the budgets on the active path, or that of the minimum bitrate.
   [[nodiscard]] float get_share(TimePoint now) const;
-  /// Sets whether transfers use the connection.
-  void set_retained(bool is_retained);
+  /// Sets whether transfers use the connection. See `PeerConnector::retain_peer` for `is_retry`.
+  void set_retained(bool is_retained, bool is_retry = false);
   void close(CloseReason reason, TimePoint now);
   /// Closes the sessions that the peer knew. Other calls first look for a replacement of the peer.
   void handle_revocation(TimePoint now);
@@ -95,10 +96,9 @@ class Connection final : private Channel::Owner {
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
   void handle_certificate(const Certificate& certificate, TimePoint now);
   /// Records that a relay has a binding of the peer.
-  void record_peer_binding(std::optional<ServerId> relay, TimePoint now) {
-    peer_binding_time_ = now;
-    if (initiator_ && relay) initiator_->prefer_relay(*relay);
-  }
+  void record_peer_binding(std::optional<ServerId> relay, TimePoint now);
+  /// Records that the peer is a neighbor, or is reached through one, at the end of `route`.
+  void record_local_route(const Route& route, TimePoint now);
   void handle_record(const Result<DirectoryRecord>& record, TimePoint now);
   void handle_candidate_change(CandidateChange change, TimePoint now);
   /// The system reported a change of `link` that left its addresses as they were.
@@ -130,6 +130,9 @@ class Connection final : private Channel::Owner {
   void release_transfers(CloseReason reason, TimePoint now);
   /// Closes the calls with kUnsupportedVersion. Transfers stay queued for the upgrade.
   void handle_version_mismatch(const std::string& description, TimePoint now);
+  [[nodiscard]] HandshakeInitiator::Demand get_handshake_demand() const;
+  /// Closes the calls of two that have not connected in time with `reason`.
+  void close_expired_calls(CloseReason reason, TimePoint now);
   [[nodiscard]] TimePoint advance_handshake(TimePoint now);
   [[nodiscard]] TimePoint advance_channel(TimePoint now);
   /// Lets the calls that have been connecting since `start_time` wait for the peer's next
@@ -148,8 +151,8 @@ class Connection final : private Channel::Owner {
   std::string peer_name_;
   DeviceId peer_;
   bool is_retained_ = false;
+  bool is_transfer_retry_ = false;
   bool is_confirmed_ = false;
-  bool is_peer_revoked_ = false;
   bool is_peer_unregistered_ = false;
   bool has_version_1_record_ = false;  ///< The peer last registered with wire version 1.
   /// A call has failed to connect, and the peer has not been heard since.
@@ -159,11 +162,12 @@ class Connection final : private Channel::Owner {
   InstanceId peer_instance_{};
   TimePoint receive_time_;  ///< Of the last packet of the channel, or of its handshake.
   TimePoint return_time_ = kDistantPast;  ///< When the last grace period of a hold started.
-  TimePoint connect_time_;                ///< When the current handshake started.
+  TimePoint connect_time_;                ///< When the current handshake made its first attempt.
   TimePoint hold_time_ = kNever;          ///< From when the connection counts as held.
   /// When the channel that the peer has closed is dropped: once its last frames have expired.
   TimePoint peer_close_time_ = kNever;
   TimePoint lookup_time_ = kDistantPast;
+  TimePoint route_use_time_ = kDistantPast;  ///< As last told to the directory client.
   TimePoint binding_query_time_ = kDistantPast;
   TimePoint peer_binding_time_ = kDistantPast;  ///< When a relay last confirmed a binding.
   CallTable calls_;

@@ -38,13 +38,14 @@ Device::Device(const std::shared_ptr<const DeviceIdentity>& identity,
                     input_clock_,        directory_, links_},
       links_(core_context_, {.routed = gateway_, .physical = environment.sink}),
       directory_(identity, links_.get_sink(), environment.random, environment.cache, defects_,
-                 drops_, now, LocalLinks::get_features()),
+                 drops_, now),
       publisher_(directory_, links_, environment.random),
       peers_(*identity, directory_, environment.cache, events_),
       connections_(environment.random),
       transfers_(settings.transfer, tuning_, *this, environment.transfer_storage,
                  environment.random, now),
       groups_(context_, events_, environment.cache, settings) {
+  directory_.set_start_time(settings.start_time);
   if (settings.keeps_existing_record) directory_.keep_existing_record();
   transfers_.handle_revocations([this](DeviceId peer) { return peers_.is_revoked(peer); });
 }
@@ -79,9 +80,9 @@ Result<Connection*> Device::ensure_connection(std::string_view peer) {
       [&] { return connections_.ensure_connection(context_, peer); });
 }
 
-Result<void> Device::retain_peer(std::string_view peer, TimePoint /*now*/) {
+Result<void> Device::retain_peer(std::string_view peer, bool is_retry, TimePoint /*now*/) {
   return ensure_connection(peer).map(
-      [](Connection* connection) { connection->set_retained(true); });
+      [is_retry](Connection* connection) { connection->set_retained(true, is_retry); });
 }
 
 void Device::release_peer(DeviceId peer, TimePoint /*now*/) {
@@ -97,7 +98,7 @@ void Device::handle_certificate(const Certificate& certificate, const std::optio
                                 TimePoint now) {
   update_connection(compute_device_id(certificate.name), [&](Connection& connection) {
     connection.handle_certificate(certificate, now);
-    if (route) connection.add_address(route->remote, route->link, now);
+    if (route) connection.record_local_route(*route, now);
   });
 }
 
@@ -161,6 +162,10 @@ bool Device::process_directory_events(TimePoint now) {
       },
       [&](const CertificateFound& event) {
         gateway_.handle_beacon(event, now);
+        if (event.local_route) {
+          peers_.record_neighbor({compute_device_id(event.certificate.name), event.certificate,
+                                  *event.local_route, now});
+        }
         handle_certificate(event.certificate, event.local_route, now);
         if (!event.is_bound) return;
         update_connection(compute_device_id(event.certificate.name), [&](Connection& connection) {
@@ -205,6 +210,7 @@ void Device::process_candidate_change(TimePoint now) {
 void Device::advance_connections(TimePoint now) {
   groups_.advance(now);
   connections_.advance(input_clock_.get_time(now), now);
+  pacer_.advance(now);
   if (!peer_version_error_.empty()) {
     // The error quotes the name of its peer, and a channel shows that the peer was upgraded.
     const std::string_view name =
@@ -250,7 +256,7 @@ TimePoint Device::find_earliest_timeout() const {
                    links_.get_next_timeout(), connections_.get_next_timeout(),
                    publisher_.get_next_timeout(), transfers_.get_next_timeout(),
                    gateway_.get_next_timeout(), groups_.get_next_timeout(),
-                   connections_.has_requests() ? kDistantPast : kNever});
+                   pacer_.get_next_timeout(), connections_.has_requests() ? kDistantPast : kNever});
 }
 
 std::optional<Event> Device::poll_event() {

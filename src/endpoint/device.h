@@ -59,8 +59,11 @@ class Device : private PeerConnector, private GatewayHost {
   [[nodiscard]] std::optional<Event> poll_event();
 
  private:
-  Result<void> retain_peer(std::string_view peer, TimePoint now) override;
+  Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
+  [[nodiscard]] LinkLoad get_link_load() const override {
+    return {connections_.has_calls(), links_.get_max_backlog()};
+  }
   [[nodiscard]] bool needs_path(DeviceId peer, TimePoint now) const override;
   void handle_certificate(const Certificate& certificate, const std::optional<Route>& route,
                           TimePoint now) override;
@@ -90,10 +93,11 @@ class Device : private PeerConnector, private GatewayHost {
   DirectoryClient directory_;
   CandidatePublisher publisher_;
   PeerDirectory peers_;
+  HandshakePacer pacer_{links_};
   ConnectionTable connections_;
   TransferManager transfers_;
-  ConnectionContext context_{core_context_, keys_,  peers_,   connections_,       transfers_,
-                             call_events_,  drops_, gateway_, peer_version_error_};
+  ConnectionContext context_{core_context_, keys_,        pacer_, peers_,   connections_,
+                             transfers_,    call_events_, drops_, gateway_, peer_version_error_};
   DatagramDispatcher dispatcher_{context_};
   GroupTable groups_;
   bool has_link_change_ = false;

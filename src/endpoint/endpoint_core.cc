@@ -240,6 +240,24 @@ std::optional<ReceivedFrame> EndpointCore::receive_frame(CallId call, TimePoint 
   return frame;
 }
 
+void EndpointCore::report_playout(CallId call, std::string_view speaker, Duration margin,
+                                  std::uint32_t late_frame_count) {
+  const CallId id = implementation_->get_groups().find_member_call(call, speaker).value_or(call);
+  if (const std::optional<OpenCall> open = implementation_->get_connections().find_call(id))
+    open->call.reorder_buffer.record_playout(margin, late_frame_count);
+}
+
+bool EndpointCore::is_call_ending(CallId call, std::string_view peer) const {
+  const CallId id = implementation_->get_groups().find_member_call(call, peer).value_or(call);
+  const std::optional<OpenCall> open = implementation_->get_connections().find_call(id);
+  return open ? open->call.is_closing() : implementation_->get_groups().find_group(call) == nullptr;
+}
+
+std::string_view EndpointCore::get_call_peer(CallId call) const {
+  const std::optional<OpenCall> open = implementation_->get_connections().find_call(call);
+  return open ? std::string_view(open->connection.get_calls().get_peer_name()) : "";
+}
+
 Result<std::uint32_t> EndpointCore::get_target_bitrate(CallId call, TimePoint now) const {
   if (const GroupSession* group = implementation_->get_groups().find_group(call))
     return group->get_target_bitrate(now);

@@ -46,10 +46,21 @@ void GroupMember::attach_call(CallId id, std::uint64_t sequence, bool awaits_joi
   sequence_base_ = sequence_limit_;
   has_frames_ = true;
   exchange_.awaits_join = awaits_join;
+  exchange_.has_had_channel = has_channel();
   const std::optional<OpenCall> open = find_call();
   if (!open) return;
   open->call.member->sequence_offset = sequence;
   apply_deadline();
+}
+
+void GroupMember::set_is_retry(bool is_retry) {
+  const std::optional<OpenCall> open = find_call();
+  if (open && std::exchange(open->call.member->is_retry, is_retry) != is_retry)
+    connections_.request_advance(open->connection);
+}
+
+void GroupMember::repeat_name(const std::string& name) {
+  if (exchange_.sent_names.contains(name)) exchange_.repeated_names.insert(name);
 }
 
 void GroupMember::apply_deadline() {
@@ -122,6 +133,9 @@ bool GroupMember::add_changes(const NameSet& names, GroupUpdate& update) {
     if (is_removed && !try_add(*name, true)) return false;
     name = is_removed ? sent.erase(name) : std::next(name);
   }
+  std::erase_if(exchange_.repeated_names, [&](const std::string& name) {
+    return !sent.contains(name) || try_add(name, false);
+  });
   return std::ranges::all_of(names, [&](const std::string& name) {
     return name == status_.name || sent.contains(name) ||
            (try_add(name, false) && sent.insert(name).second);

@@ -30,7 +30,10 @@ GroupSession::GroupSession(GroupContext& context, Definition definition, TimePoi
       start_time_(now),
       has_connected_(!is_owner()) {
   replace_key();
-  if (definition_.owner) insert_member(*definition_.owner);
+  if (is_owner()) return;
+  insert_member(*definition_.owner);
+  // Without servers, each pair of members would need a query, and a link carries only 30 a second.
+  context_.connections.paths.directory.announce_device(now);
 }
 
 std::vector<MemberStatus> GroupSession::list_members() const {
@@ -131,7 +134,7 @@ Result<void> GroupSession::add_member(std::string_view name, TimePoint now) {
   const bool was_member = has_member(name);
   insert_member(name);
   Slot& slot = slots_.find(name)->second;
-  if (slot.dial_time != kNever) slot.dial_time = now;
+  expedite_call(slot, now);
   // A member that has left during an outage refuses the redials of its last invitation.
   if (is_owner() && (!slot.member.is_present() || slot.member.is_closing())) {
     slot.invitation_number = ++invitation_number_;
@@ -181,14 +184,9 @@ Result<void> GroupSession::send_frame(ByteView payload, const FrameOptions& opti
   }
   if (is_closed_) return make_error(ErrorCode::kClosed, "the call is closed");
   return FrameQueue().validate_frame(payload, options).map([&] {
-    // This only reports the bitrate. Each member's own share decides about a refusal.
-    const CallRate::Context context{definition_.call, definition_.options, context_.events,
-                                    context_.connections.paths.random};
-    if ((LocalLinks::get_features() & kHopFeature) != 0) {
-      rate_.report_bitrate(context, get_share(now));
-    } else {
-      std::ignore = rate_.admit_frame(context, get_share(now), now);
-    }
+    rate_.report_bitrate(
+        {definition_.call, definition_.options, context_.events, context_.connections.paths.random},
+        get_share(now));
     const std::uint64_t rank_seed = mix_bits(rank_seed_ + stats_.submitted_frame_count++);
     bool has_call = false;
     bool is_carried = false;
@@ -312,10 +310,17 @@ void GroupSession::open_call(Slot& slot, TimePoint now) {
   const bool is_first_invitation =
       std::exchange(slot.dialed_number, slot.invitation_number) != slot.invitation_number;
   attach_call(slot, *call, /*awaits_join=*/!is_first_invitation);
+  slot.member.set_is_retry(slot.is_absent);
   slot.connect_timeout = now + kConnectTimeout;
   // An application may give up a new call when every first invitation has failed.
   const std::optional<OpenCall> open = slot.member.find_call();
   if (open && is_first_invitation && !has_connected_) open->call.member->keepalive_timeout = now;
+}
+
+void GroupSession::expedite_call(Slot& slot, TimePoint now) {
+  slot.is_absent = false;
+  slot.member.set_is_retry(false);
+  if (slot.dial_time != kNever) slot.dial_time = now;
 }
 
 void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now,
@@ -331,6 +336,8 @@ void GroupSession::handle_closure(Slot& slot, CloseReason reason, TimePoint now,
                         (is_owner() || name == definition_.owner);
   const bool has_left = is_final || (is_revoked && !is_owner());
   detach_call(slot, has_left ? MemberState::kLeft : MemberState::kDisconnected, reason);
+  slot.is_absent = reason == CloseReason::kPeerUnreachable || reason == CloseReason::kHoldExpired ||
+                   reason == CloseReason::kUnknownPeer || is_revoked;
   if (!is_final && opens_call_to(name)) slot.dial_time = now + slot.member.draw_redial_delay();
   if (name != definition_.owner) return;
   owner_failure_ = reason;
@@ -344,6 +351,8 @@ void GroupSession::query_owner(TimePoint now) {
   query_time_ = call ? kNever : now + kQueryDelay;
   if (!call) return;
   query_call_ = *call;
+  if (const auto open = context_.connections.table.find_call(*call))
+    open->call.member->is_retry = true;
   context_.member_calls[*call] = definition_.call;
 }
 
@@ -396,6 +405,7 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
                         },
                         [&](const GroupMemberEvent& change) {
                           timeout_ = kDistantPast;
+                          slot.member.record_channel();
                           if (!change.member.reason) return;
                           handle_closure(slot, *change.member.reason, now, /*is_temporary=*/true);
                         },
@@ -403,7 +413,7 @@ void GroupSession::handle_event(CallId call, const Event& event, TimePoint now) 
              event);
 }
 
-void GroupSession::apply_member_list(const GroupUpdate& update) {
+void GroupSession::apply_member_list(const GroupUpdate& update, TimePoint now) {
   const std::string& own_name = context_.connections.keys.get_identity().certificate.name;
   for (const auto& [name, is_removal] : update.changes) {
     if (name == own_name || name == definition_.owner || !validate_device_name(name)) continue;
@@ -415,7 +425,10 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
           GroupMemberEvent{definition_.call, {name, MemberState::kLeft, CloseReason::kDeclined}});
     } else if (listed_names_.size() + 2 < kMaxGroupSize) {
       listed_names_.insert(name);
-      if (!blocked_names_.contains(name)) insert_member(name);
+      if (blocked_names_.contains(name)) continue;
+      insert_member(name);
+      // The owner repeats the name of a member that has returned.
+      expedite_call(slots_.at(name), now);
     }
   }
   if (!update.completes_list) return;
@@ -423,6 +436,12 @@ void GroupSession::apply_member_list(const GroupUpdate& update) {
     if (!listed_names_.contains(member.name) && member.name != definition_.owner)
       erase_member(member.name);
   }
+}
+
+void GroupSession::announce_return(const std::string& name) {
+  // The members with lower names open their calls with it.
+  for (auto entry = slots_.begin(); entry->first != name; ++entry)
+    entry->second.member.repeat_name(name);
 }
 
 void GroupSession::replace_key() {
@@ -487,7 +506,7 @@ void GroupSession::advance(TimePoint now) {
   if (is_closed_) return;
   if (definition_.owner) {
     if (const auto update = slots_.at(*definition_.owner).member.poll_update(now))
-      apply_member_list(*update);
+      apply_member_list(*update, now);
   }
   for (auto& [name, slot] : slots_) {
     if (now >= slot.dial_time) open_call(slot, now);
@@ -499,6 +518,7 @@ void GroupSession::advance(TimePoint now) {
         !slot.member.is_closing()) {
       slot.invitation_number = slot.dialed_number;
       slot.addition_age = {};
+      if (std::exchange(slot.is_absent, false) && is_owner()) announce_return(name);
     }
   }
   schedule_key_replacement(now);

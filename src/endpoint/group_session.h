@@ -88,6 +88,7 @@ class GroupSession {
     std::uint32_t invitation_number = 0;
     std::uint32_t dialed_number = 0;
     std::chrono::milliseconds addition_age{};  ///< See GroupFields.
+    bool is_absent = false;                    ///< Its last call ended without an answer.
   };
 
   [[nodiscard]] bool is_owner() const { return !definition_.owner; }
@@ -102,11 +103,15 @@ class GroupSession {
   void detach_call(Slot& slot, MemberState state, std::optional<CloseReason> reason);
   [[nodiscard]] Result<CallId> dial_peer(std::string_view name, GroupFields fields, TimePoint now);
   void open_call(Slot& slot, TimePoint now);
+  /// Makes the next attempts to reach the member soon, because it may be online again.
+  static void expedite_call(Slot& slot, TimePoint now);
+  /// Tells the other members that the owner has reached the absent member `name`.
+  void announce_return(const std::string& name);
   void query_owner(TimePoint now);
   void cancel_query();
   void handle_query_closure(CloseReason reason, TimePoint now);
   void handle_closure(Slot& slot, CloseReason reason, TimePoint now, bool is_temporary = false);
-  void apply_member_list(const GroupUpdate& update);
+  void apply_member_list(const GroupUpdate& update, TimePoint now);
   void replace_key();
   /// Sets `key_replacement_time_` to a random time if the key has become obsolete.
   void schedule_key_replacement(TimePoint now);

@@ -26,6 +26,17 @@ GroupSession* GroupTable::find_group(CallId call) {
   return entry == groups_.end() || entry->second.is_closed() ? nullptr : &entry->second;
 }
 
+std::optional<CallId> GroupTable::find_member_call(CallId group, std::string_view member) {
+  if (find_group(group) == nullptr) return std::nullopt;
+  Connection* connection = context_.connections.table.find_by_peer(compute_device_id(member));
+  if (connection == nullptr) return std::nullopt;
+  for (const CallState& call : connection->get_calls().get_calls()) {
+    const auto entry = context_.member_calls.find(call.id);
+    if (entry != context_.member_calls.end() && entry->second == group) return call.id;
+  }
+  return std::nullopt;
+}
+
 GroupSession& GroupTable::add_group(GroupId group, std::optional<std::string> owner,
                                     const CallOptions& options, TimePoint now) {
   const CallId call{++last_call_id_};

@@ -22,6 +22,8 @@ class GroupTable {
 
   /// Returns null if `call` is not an open group call.
   [[nodiscard]] GroupSession* find_group(CallId call);
+  /// Returns the call of two devices that `member` has in the group call `group`.
+  [[nodiscard]] std::optional<CallId> find_member_call(CallId group, std::string_view member);
   /// Precondition: `members` are valid names of other devices, and `options` is valid.
   [[nodiscard]] Result<CallId> open_group(std::span<const std::string> members,
                                           const CallOptions& options, TimePoint now);

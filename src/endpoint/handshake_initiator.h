@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -7,16 +8,26 @@
 #include "call_core/local_links.h"
 #include "crypto/noise.h"
 #include "endpoint/handshake_keys.h"
+#include "endpoint/handshake_pacer.h"
 
 namespace roamlink {
 
 /// Finds the certificate of one peer and repeats an initiation over every route until it is
-/// answered.
+/// answered. Each attempt waits for the HandshakePacer.
 class HandshakeInitiator {
  public:
-  HandshakeInitiator(const CoreContext& context, const HandshakeKeys& keys, DeviceId peer,
-                     ConnectionId local_id, TimePoint now)
-      : context_(context), keys_(keys), peer_(peer), local_id_(local_id), attempt_time_(now) {}
+  /// What waits for the handshake, in descending order of urgency.
+  enum class Demand : std::uint8_t {
+    kEmergencyCall,
+    kCall,
+    kTransfer,
+    kRetry,  ///< Only sessions that have already failed to reach the peer.
+  };
+
+  /// `request_advance` is called after each attempt, which changes the next timeout.
+  HandshakeInitiator(const CoreContext& context, const HandshakeKeys& keys, HandshakePacer& pacer,
+                     DeviceId peer, ConnectionId local_id, std::function<void()> request_advance,
+                     TimePoint now);
 
   [[nodiscard]] ConnectionId get_local_id() const { return local_id_; }
   /// Returns the serial of the peer's certificate, once that is known.
@@ -30,6 +41,8 @@ class HandshakeInitiator {
   void add_address(const SocketAddress& address, std::optional<LinkId> link, TimePoint now);
   /// Sends the first initiation through `relay`, which has just answered for the peer.
   void prefer_relay(ServerId relay);
+  /// Records a sign that the peer is online, so that even a retry makes its first attempts soon.
+  void record_presence(TimePoint now);
   /// Makes the next attempt now and the following ones soon, because there is a new route.
   void restart_attempts(TimePoint now);
 
@@ -40,8 +53,16 @@ class HandshakeInitiator {
 
   /// Sends each further attempt through every home server of the peer, because some have failed.
   void use_all_homes() { uses_all_homes_ = true; }
-  void advance(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const { return attempt_time_; }
+  void advance(Demand demand, TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return is_waiting() ? kNever : attempt_time_; }
+  /// Returns whether an attempt waits for the pacer.
+  [[nodiscard]] bool is_waiting() const { return pacer_client_.is_waiting(); }
+  /// Returns whether the peer is taken to be offline, so that attempts are rare.
+  [[nodiscard]] bool is_searching() const {
+    return get_priority() == HandshakePacer::Priority::kSearch;
+  }
+  /// Returns the time of the first attempt, once that was made.
+  [[nodiscard]] std::optional<TimePoint> get_start_time() const { return start_time_; }
 
  private:
   struct DirectAddress {
@@ -54,7 +75,10 @@ class HandshakeInitiator {
   void create_initiation(TimePoint now);
   /// The first attempt spares a crewmate's uplink if one of the device's own seems to work.
   [[nodiscard]] bool should_use_gateways() const;
-  void send_initiation(TimePoint now);
+  [[nodiscard]] HandshakePacer::Priority get_priority() const;
+  /// These two return the IP bytes on the link that carries the most.
+  std::size_t send_initiation(TimePoint now);
+  std::size_t send_attempt(TimePoint now);
 
   const CoreContext& context_;
   const HandshakeKeys& keys_;
@@ -71,7 +95,12 @@ class HandshakeInitiator {
   std::optional<ServerId> live_relay_;
   std::size_t first_home_index_ = 0;  ///< That of `live_relay_`.
   bool uses_all_homes_ = false;
+  bool is_peer_present_ = false;
+  Demand demand_ = Demand::kRetry;
   TimePoint attempt_time_;
+  std::optional<TimePoint> start_time_;
+  std::function<void()> request_advance_;
+  HandshakePacer::Client pacer_client_;
 };
 
 }  // namespace roamlink

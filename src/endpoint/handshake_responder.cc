@@ -74,9 +74,8 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
     return nullptr;
   }
   const DeviceId peer = compute_device_id(certificate->name);
-  const std::uint64_t features = LocalLinks::get_features();
   const std::optional<std::string> mismatch =
-      describe_handshake_mismatch(certificate->name, *payload, features);
+      describe_handshake_mismatch(certificate->name, *payload);
   if (mismatch) {
     version_error_ = *mismatch;
   } else if (services.has_precedence(peer, *payload)) {
@@ -92,7 +91,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
                                 .reset_token = keys_.compute_reset_token(local_id),
                                 .candidates = candidates,
                                 .instance = keys_.get_instance(),
-                                .features = features}),
+                                .features = kSupportedFeatures}),
       context_.random);
   if (entries_.size() == kMaxEntryCount) remove_oldest_entry();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(Entry{
@@ -108,7 +107,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
                              .peer_reset_token = payload->reset_token,
                              .peer_instance = payload->instance,
                              .paths = {std::move(payload->candidates), candidates.version, now},
-                             .features = payload->features & features}),
+                             .features = payload->features & kSupportedFeatures}),
       .response =
           encode_peer_datagram(HandshakeResponse{payload->connection_id, completion.response})}));
   entry.response_times.fill(kDistantPast);
@@ -120,6 +119,7 @@ HandshakeResponder::Entry* HandshakeResponder::accept_initiation(ByteView noise_
   half_open_entries_[local_id] = &entry;
   // The initiator's first frames follow the response at once.
   context_.directory.add_route(local_id, entry.handshake->route_secret, now);
+  context_.links.prepare_relays(entry.peer, now);
   return &entry;
 }
 
@@ -134,7 +134,7 @@ void HandshakeResponder::send_response(Entry& entry, const Route& route, TimePoi
                                       entry.response, now);
     // The first response takes two homes, so that a dead one costs neither time nor the clock's
     // first round trip.
-    if (entry.response_count == 1 && (LocalLinks::get_features() & kHopFeature) != 0) {
+    if (entry.response_count == 1) {
       context_.directory.send_to_device(route.link, entry.peer,
                                         entry.home_order.at(entry.response_count++),
                                         TrafficClass::kHandshake, entry.response, now);

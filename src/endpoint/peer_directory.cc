@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t kMaxAddressesPerPeer = 8;
 constexpr std::size_t kMaxPeersWithAddresses = 16384;
 constexpr std::size_t kMaxLookupCount = 4096;
+// These cover the members of the largest group, until its list has arrived.
+constexpr std::size_t kMaxNeighborCount = 128;
+constexpr Duration kNeighborLifetime = 10s;
 
 std::string make_certificate_key(DeviceId peer) {
   return fmt::format("peer-{:016x}", to_underlying(peer));
@@ -88,6 +91,23 @@ std::span<const SocketAddress> PeerDirectory::get_addresses(DeviceId peer) const
   const auto entry = addresses_.find(peer);
   if (entry == addresses_.end()) return {};
   return entry->second;
+}
+
+void PeerDirectory::record_neighbor(Neighbor neighbor) {
+  std::erase_if(neighbors_, [&](const Neighbor& each) {
+    return each.peer == neighbor.peer ||
+           neighbor.receive_time - each.receive_time > kNeighborLifetime;
+  });
+  if (neighbors_.size() == kMaxNeighborCount) neighbors_.erase(neighbors_.begin());
+  neighbors_.push_back(std::move(neighbor));
+}
+
+const PeerDirectory::Neighbor* PeerDirectory::find_neighbor(DeviceId peer, TimePoint now) const {
+  const auto neighbor = std::ranges::find(neighbors_, peer, &Neighbor::peer);
+  const bool is_valid = neighbor != neighbors_.end() &&
+                        now - neighbor->receive_time <= kNeighborLifetime &&
+                        !directory_.get_pool_map().is_revoked(neighbor->certificate);
+  return is_valid ? &*neighbor : nullptr;
 }
 
 Result<LookupId> PeerDirectory::start_reported_lookup(std::string_view peer, TimePoint now) {

@@ -1,1 +1,1 @@
-roamlink_add_module(gateway roamlink_selected_call_core)
+roamlink_add_module(gateway roamlink_call_core)

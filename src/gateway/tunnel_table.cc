@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/random.h"
 #include "crypto/relay_authentication.h"
+#include "gateway/relay_request.h"
 #include "wire/packet_header.h"
 
 namespace roamlink {
@@ -33,15 +34,16 @@ TrafficClass get_traffic_class(const TunnelMessage& message) {
       message);
 }
 
-/// Returns whether the message delivers media to its final recipient.
-bool delivers_media(const TunnelMessage& message) {
+bool carries_media(const TunnelMessage& message) {
   return std::visit(
-      [](const auto& carried) {
-        if constexpr (requires { carried.datagram; }) {
-          return !carried.is_outbound && is_media_packet(carried.datagram);
-        }
-        return false;
-      },
+      Overloaded{
+          [](const tunnel::ServerDatagram& carried) {
+            if (!carried.is_outbound) return is_media_packet(carried.datagram);
+            const std::optional<RelayRequestKind> kind = classify_relay_request(carried.datagram);
+            return kind == RelayRequestKind::kVoice || kind == RelayRequestKind::kFile;
+          },
+          [](const tunnel::MemberDatagram& carried) { return is_media_packet(carried.datagram); },
+          [](const auto& /*control*/) { return false; }},
       message);
 }
 
@@ -224,7 +226,7 @@ void TunnelTable::send_message(TunnelId id, const TunnelMessage& message, TimePo
   if (entry == entries_.end() || !entry->is_established ||
       context_.links.find_link(entry->route.link) == nullptr ||
       entry->next_packet_number > std::numeric_limits<std::uint32_t>::max() ||
-      (now - entry->receive_time >= kMediaLeaseDuration && delivers_media(message))) {
+      (now - entry->receive_time >= kMediaLeaseDuration && carries_media(message))) {
     return;
   }
   send_datagram(entry->route, get_traffic_class(message),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace roamlink {
 namespace {
@@ -20,6 +21,9 @@ constexpr double kSpikeFactor = 0.5;
 constexpr double kQueueFactor = 0.25;
 // A decrease shows in the delay after about this long.
 constexpr Duration kMinDecreaseInterval = 100ms;
+// The decreases of one queue are closer together than this. They take the allowance to its floor,
+// from which a fast link would need minutes.
+constexpr Duration kRestorationDelay = 1s;
 // Files are unlimited again after this long without a decrease.
 constexpr Duration kLimitDuration = 60s;
 constexpr double kSentRateTimeConstantS = 0.25;
@@ -41,6 +45,8 @@ bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
   if (now - decrease_time_ < kMinDecreaseInterval) return false;
   const std::optional<double> previous = get_bytes_per_s(now);
   const double rate = previous.value_or(std::max(get_sent_bytes_per_s(now), kModestBytesPerS));
+  if (restored_bytes_per_s_ == 0)
+    restored_bytes_per_s_ = kSpikeFactor * std::min(rate, get_sent_bytes_per_s(now));
   bytes_per_s_ = has_queue ? std::max(kMinBytesPerS, rate * kQueueFactor)
                            : std::max(std::min(rate, kModestBytesPerS), rate * kSpikeFactor);
   decrease_time_ = now;
@@ -48,7 +54,13 @@ bool FileAllowance::decrease_rate(bool has_queue, TimePoint now) {
   return previous != bytes_per_s_ && get_sent_bytes_per_s(now) > bytes_per_s_;
 }
 
+void FileAllowance::restore_rate(TimePoint now) {
+  if (now - decrease_time_ >= kRestorationDelay)
+    bytes_per_s_ = std::max(bytes_per_s_, std::exchange(restored_bytes_per_s_, 0));
+}
+
 void FileAllowance::restart_rate(TimePoint now) {
+  restored_bytes_per_s_ = 0;
   bytes_per_s_ = kMinBytesPerS;
   decrease_time_ = now;
   growth_duration_s_ = 0;

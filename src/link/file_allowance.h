@@ -17,7 +17,10 @@ class FileAllowance {
   void record_bytes(std::size_t size, bool may_grow, TimePoint now);
   /// Applies a delayed packet, or with `has_queue` several. Returns whether the allowance fell.
   bool decrease_rate(bool has_queue, TimePoint now);
+  /// Applies a packet that met no delay. Soon after a queue, half of the rate before it returns.
+  void restore_rate(TimePoint now);
   void restart_rate(TimePoint now);
+  void lift_limit() { decrease_time_ = kDistantPast; }
   /// Returns nothing while files are unlimited.
   [[nodiscard]] std::optional<double> get_bytes_per_s(TimePoint now) const;
 
@@ -25,6 +28,7 @@ class FileAllowance {
   [[nodiscard]] double get_sent_bytes_per_s(TimePoint now) const;
 
   double bytes_per_s_ = 0;
+  double restored_bytes_per_s_ = 0;  ///< 0 unless the allowance is to return to it.
   TimePoint decrease_time_ = kDistantPast;
   double growth_duration_s_ = 0;  ///< Since `decrease_time_`.
   double sent_bytes_per_s_ = 0;   ///< An exponential average, at `send_time_`.

@@ -25,8 +25,8 @@ constexpr double kMinWindowPacketCount = 4;
 constexpr double kRatePerWindowPacket = 4000;
 /// The part of a slow link that a file takes at first, and the most beside a silent call.
 constexpr double kSlowLinkShare = 0.3;
-/// The most that an allowance takes from a sender, 8 Mbit/s: the rate of over a hundred calls.
-constexpr double kMaxAllowanceDecrease = 1'000'000;
+/// The most that an allowance takes from a sender, 2 Mbit/s: the rate of about thirty calls.
+constexpr double kMaxAllowanceDecrease = 250'000;
 /// A slower sender, below 2 Mbit/s, may be one of many on its link, and grows more slowly.
 constexpr double kSharedRate = 250'000;
 /// A path with less than this part of the round trip, as within a LAN, has another bottleneck.
@@ -142,7 +142,7 @@ constexpr double kStartupOvershoot = 1.5;
 /// The part of the rate that a sender gives up, and the most.
 constexpr double kHeadroomRatio = 0.6;
 constexpr double kMaxHeadroom = 175'000;
-/// Outside a crew, a slower sender would starve for the gain of a few calls.
+/// A slower sender would starve for the gain of a few calls.
 constexpr double kMinHeadroomRate = 60'000;
 /// Voice needs this long to return to its full bitrate and its copies after a queue.
 constexpr double kHeadroomDuration = 20;
@@ -431,7 +431,11 @@ double FileCongestionController::get_target_rate() const {
         std::max(1 - delay / kThinTransmissionDelay, conditions_.has_voice ? 0 : kSlowLinkShare);
     rate = std::min(rate, std::max(share * kSmallPacketSize / delay, kTrickleRate));
   }
-  return std::clamp(conditions_.allowance.value_or(rate), rate - kMaxAllowanceDecrease, rate);
+  // An allowance falls with any delayed packets, and a lower rate does not prevent noise.
+  const bool is_noisy = is_path_noisy(sample_time_) && sample_time_ - move_time_ > kCrowdDuration;
+  const double allowance =
+      std::max(conditions_.allowance.value_or(rate), is_noisy ? kMaxTolerantRate : 0);
+  return std::clamp(allowance, rate - kMaxAllowanceDecrease, rate);
 }
 
 double FileCongestionController::get_pacing_rate(TimePoint now) const {
@@ -507,7 +511,7 @@ double FileCongestionController::get_crowd_weight() const {
 
 double FileCongestionController::get_tolerated_stall_delay() const {
   const double delay = meter_.get_stall_delay();
-  if (conditions_.is_link_shared || is_link_slow()) return 0;
+  if (is_link_slow()) return 0;
   if (conditions_.serves_calls)
     return kCallStallRatio * std::max(delay - FileQueueMeter::kMinRadioStallDelay, 0.0);
   return conditions_.has_own_queue ? delay : kSharedStallRatio * delay;
@@ -520,11 +524,19 @@ double FileCongestionController::get_stall_count() const {
 }
 
 bool FileCongestionController::needs_headroom(TimePoint now) const {
-  if (conditions_.is_link_shared) return true;
+  // Without an allowance, the queues are beyond the device's own link. A sender that leaves no
+  // headroom there would take all that this one gives up.
+  if (conditions_.is_link_shared && !conditions_.allowance && !setting_.is_starting &&
+      setting_.rate < kMinHeadroomRate)
+    return false;
+  return (conditions_.serves_calls || conditions_.is_link_shared) && !is_path_noisy(now);
+}
+
+bool FileCongestionController::is_path_noisy(TimePoint now) const {
   // A full link is noisy too, and a fast sender may be what fills it.
-  const bool is_noisy =
-      setting_.rate < kMaxTolerantRate && meter_.get_noise_delay() > meter_.get_threshold() / 2;
-  return conditions_.serves_calls && !is_noisy && now - meter_.get_stall_time() > kStallMemory;
+  return (setting_.rate < kMaxTolerantRate &&
+          meter_.get_noise_delay() > meter_.get_threshold() / 2) ||
+         now - meter_.get_stall_time() <= kStallMemory;
 }
 
 double FileCongestionController::get_move_headroom_duration() const {
@@ -545,9 +557,10 @@ double FileCongestionController::get_threshold() const {
   // Without voice of its own, a device would not notice that calls lack capacity.
   if (!conditions_.serves_calls && !conditions_.has_own_queue) noise_ratio *= kSharedStallRatio;
   // On a slow link, the noise is the transmission of other packets.
-  if (conditions_.is_link_shared || is_link_slow()) noise_ratio = 0;
+  if (is_link_slow()) noise_ratio = 0;
   const double noise_delay =
-      std::max(meter_.get_noise_delay(), conditions_.serves_calls ? kMinCallNoiseDelay : 0);
+      std::max(meter_.get_noise_delay(),
+               conditions_.serves_calls && !conditions_.is_link_shared ? kMinCallNoiseDelay : 0);
   return meter_.get_threshold() + extra_queue_delay_ + noise_ratio * noise_delay;
 }
 

@@ -129,6 +129,8 @@ class FileCongestionController {
   [[nodiscard]] double get_stall_count() const;
   /// Returns whether calls can keep their bitrate on the link, if the file leaves them headroom.
   [[nodiscard]] bool needs_headroom(TimePoint now) const;
+  /// Returns whether a radio or a busy processor delays packets whatever their rate.
+  [[nodiscard]] bool is_path_noisy(TimePoint now) const;
   [[nodiscard]] double get_move_headroom_duration() const;
   /// Return whether a small packet delays a frame noticeably, and by more than its interval.
   [[nodiscard]] bool is_link_slow() const;

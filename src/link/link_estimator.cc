@@ -27,6 +27,8 @@ constexpr float kMaxFloorLevel = 0.1F;
 constexpr Duration kMaxTalkPause = 10s;
 // A false refusal costs more than a false decrease, so a shortage has a further margin for jitter.
 constexpr int kShortageJitterFactor = 3;
+// A queue that overflows loses more than a working radio does.
+constexpr float kMinOverflowLossRatio = 0.03F;
 
 constexpr float kFastIncreasePerS = 1;
 // On a congested link, the level returns to the ceiling at this rate.
@@ -87,7 +89,8 @@ bool LinkEstimator::add_sample(const Sample& sample) {
     if (sample.has_voice) ceiling_ = get_ceiling(now);
   }
   if (sample.has_voice) voice_time_ = std::max(voice_time_, now);
-  if (!queue_.is_fresh(now)) steps_.record_pause();
+  const bool was_fresh = queue_.is_fresh(now);
+  if (!was_fresh) steps_.record_pause();
   steps_.add_sample(sample.send_time, sample.extra_delay, queue_.get_jitter());
 
   const bool is_spike =
@@ -97,10 +100,20 @@ bool LinkEstimator::add_sample(const Sample& sample) {
   const bool is_at_floor = now - voice_time_ <= kMaxTalkPause && level_ <= kMaxFloorLevel &&
                            steps_.get_step_time() == kNever;
   bool has_decreased = shortage_.add_sample(
-      is_at_floor ? excess - kShortageJitterFactor * queue_.get_jitter() : Duration{}, now);
+      is_at_floor ? excess - kShortageJitterFactor * queue_.get_jitter() : Duration{},
+      loss_.get_loss_ratio(now) > kMinOverflowLossRatio, now);
+  // The first sample after a pause shows no queue, and does not disprove one either.
+  const bool is_idle = excess <= Duration{} && (was_fresh || !is_spike);
+  if (is_idle || excess > Duration{}) contention_.add_sample(!is_idle, now);
   // Every radio delays a packet now and then. A link that is nearly full does so repeatedly.
-  if (is_spike && now - std::exchange(spike_time_, now) < kMaxSpikeInterval) {
-    contention_time_ = now;
+  const bool is_repeated = is_spike && now - std::exchange(spike_time_, now) < kMaxSpikeInterval;
+  if (is_repeated) contention_.record_spikes(now);
+  if (expects_contention_ && (is_repeated || excess > Duration{}))
+    contention_.assume_contention(now);
+  if (is_idle && !is_spike) files_.restore_rate(now);
+  if (!is_contended(now)) {
+    if (is_idle) lift_restrictions();
+  } else if (is_repeated) {
     has_decreased |= files_.decrease_rate(excess > Duration{}, now);
   }
   if (excess > Duration{}) {
@@ -119,9 +132,9 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
       std::chrono::duration_cast<Duration>(kCongestionPerExcessMs * (excess_ms + 1));
   if (!is_congested(now))
     max_congestion_duration_ = spread_duration(rules_.max_congestion_duration, now);
-  congestion_end_time_ =
-      std::max(congestion_end_time_, now + std::min(duration, max_congestion_duration_));
-  contention_time_ = now;
+  const Duration max_duration =
+      is_contended(now) ? max_congestion_duration_ : kMaxSampleAge + queue_.get_queue_delay();
+  congestion_end_time_ = std::max(congestion_end_time_, now + std::min(duration, max_duration));
   const Duration interval = now - decrease_time_;
   const bool is_draining =
       interval < kMaxSampleAge && queue_.get_queue_delay() < decrease_queue_delay_;
@@ -138,15 +151,22 @@ bool LinkEstimator::decrease_level(Duration excess, TimePoint now) {
   return has_level;
 }
 
+void LinkEstimator::lift_restrictions() {
+  congestion_end_time_ = kDistantPast;
+  files_.lift_limit();
+  shortage_ = ShortageMeter(rules_.saturation_delay);
+}
+
 void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
   if (shortage_.get_depth(now) > 0) return;
   const auto elapsed_s = static_cast<float>(to_seconds(elapsed));
   const float size = kFloorInLevels + ceiling_;
   const bool is_cautious =
-      now - spike_time_ < rules_.max_congestion_duration || now < settled_time_;
+      (is_contended(now) && now - spike_time_ < rules_.max_congestion_duration) ||
+      now < settled_time_;
   float ceiling_slope = is_cautious ? kContendedIncreasePerS * size : kFastIncreasePerS;
   float slope = kFastIncreasePerS;
-  if (now - spike_time_ < kSpikeMemory) {
+  if ((expects_contention_ || is_contended(now)) && now - spike_time_ < kSpikeMemory) {
     ceiling_slope = slope = kSlowIncreasePerS * size;
   } else if (is_congested(now)) {
     ceiling_slope = kSlowIncreasePerS * size;
@@ -160,7 +180,7 @@ void LinkEstimator::increase_level(Duration elapsed, TimePoint now) {
 float LinkEstimator::get_ceiling(TimePoint now) const {
   if (now - voice_time_ <= kMaxSampleAge) return ceiling_;
   if (!is_contended(now)) return 1;
-  const Duration silence = now - std::max(voice_time_, contention_time_);
+  const Duration silence = now - std::max(voice_time_, contention_.get_contention_time());
   return std::min(1.F, ceiling_ + kSilentIncreasePerS * static_cast<float>(to_seconds(silence)));
 }
 
@@ -177,6 +197,7 @@ void LinkEstimator::record_delivery(std::size_t sent_count, std::size_t received
                                          .queue_delay = queue_.get_queue_delay()};
   if (!loss_.record_delivery(sent_count, received_count, conditions, now)) return;
   // Loss alone is no shortage: refusing talkspurts would not repair a bad radio.
+  if (queue_.get_queue_delay() <= queue_.get_threshold()) contention_.assume_contention(now);
   decrease_level(kPolicerExcess, now);
   files_.decrease_rate(/*has_queue=*/true, now);
 }
@@ -191,12 +212,13 @@ void LinkEstimator::restart_level(TimePoint now) {
 }
 
 void LinkEstimator::start_settling(TimePoint now) {
-  contention_time_ = now;
+  contention_.assume_contention(now);
   settled_time_ = now + kSettlingDuration;
   files_.restart_rate(now);
 }
 
 void LinkEstimator::expect_crowd(float ceiling, bool is_saturated, TimePoint now) {
+  contention_.assume_contention(now);
   if (is_saturated) shortage_.assume_saturation(now);
   if (ceiling >= kMinSpareCeiling && !is_saturated) return;
   congestion_end_time_ = std::max(congestion_end_time_, now + kCrowdCongestionDuration);
@@ -209,6 +231,8 @@ void LinkEstimator::restart_route() {
   LinkEstimator restarted(rules_);
   restarted.queue_.copy_jitter(queue_);
   restarted.shortage_ = shortage_;
+  if (!expects_contention_) restarted.contention_ = contention_;
+  restarted.expects_contention_ = expects_contention_;
   *this = restarted;
 }
 

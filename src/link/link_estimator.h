@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time_util.h"
+#include "link/contention_meter.h"
 #include "link/file_allowance.h"
 #include "link/loss_meter.h"
 #include "link/queue_filter.h"
@@ -16,8 +17,6 @@ namespace roamlink {
 inline constexpr float kMinLevel = -0.25F;
 /// A link with a lower ceiling is *full*: it has no capacity for optional bytes.
 inline constexpr float kMinSpareCeiling = 0.65F;
-/// Longer than most pauses between the talkspurts of a device, in which it measures nothing.
-inline constexpr Duration kContentionMemory = 60s;
 
 /// What one direction of a link, or a direct path, can carry.
 struct LinkLimit {
@@ -32,11 +31,10 @@ struct LinkLimit {
   Duration stall_delay{};  ///< How long the link has recently held packets back.
   float loss_ratio = 0;
   bool is_lossy = false;  ///< See `LossMeter::is_lossy`.
+  /// The link has a queue, or is contended and has recently had one.
   bool is_congested = false;
   bool is_saturated = false;  ///< See ShortageMeter.
-  /// It had delayed packets or a move within `kContentionMemory`, so other devices probably
-  /// compete for it.
-  bool is_contended = false;
+  bool is_contended = false;  ///< See ContentionMeter.
   /// Traffic has just moved to the link, and that of other devices may still be arriving.
   bool is_settling = false;
   bool is_fresh = false;                   ///< The last sample is recent enough to show a queue.
@@ -99,8 +97,10 @@ class LinkEstimator {
   void start_settling(TimePoint now);
   /// The devices that are moving here come from a link that had this `ceiling`.
   void expect_crowd(float ceiling, bool is_saturated, TimePoint now);
+  /// With `expects_contention`, as in a crew, two delayed packets suffice as evidence of it.
+  void set_expects_contention(bool expects_contention) { expects_contention_ = expects_contention; }
   /// Slows the increase of the level, as a delayed packet does.
-  void record_spike(TimePoint now) { contention_time_ = spike_time_ = now; }
+  void record_spike(TimePoint now) { spike_time_ = now; }
   [[nodiscard]] LinkLimit get_limit(TimePoint now) const;
   /// See `StepDetector::get_step_time`.
   [[nodiscard]] TimePoint get_step_time() const { return steps_.get_step_time(); }
@@ -108,28 +108,29 @@ class LinkEstimator {
  private:
   /// Applies a queue that is `excess` above the threshold. Returns whether the level fell.
   bool decrease_level(Duration excess, TimePoint now);
+  /// Ends the restrictions of earlier queues, except that the level rises gradually.
+  void lift_restrictions();
   void increase_level(Duration elapsed, TimePoint now);
   [[nodiscard]] float get_ceiling(TimePoint now) const;
   /// Returns the level at which voice starts after a silence.
   [[nodiscard]] float get_start_level(TimePoint now) const;
-  [[nodiscard]] bool is_contended(TimePoint now) const {
-    return now - contention_time_ < kContentionMemory;
-  }
+  [[nodiscard]] bool is_contended(TimePoint now) const { return contention_.is_contended(now); }
   [[nodiscard]] bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
   Rules rules_;
   QueueFilter queue_;
   StepDetector steps_;
   LossMeter loss_;
+  ContentionMeter contention_;
   FileAllowance files_;
   ShortageMeter shortage_{rules_.saturation_delay};
+  bool expects_contention_ = false;
   float level_ = 0;
   float ceiling_ = 1;
   Duration decrease_queue_delay_{};  ///< At `decrease_time_`.
   TimePoint decrease_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
   Duration max_congestion_duration_ = rules_.max_congestion_duration;  ///< Of this congestion.
-  TimePoint contention_time_ = kDistantPast;  ///< Of the last delayed packets or move.
   TimePoint settled_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;  ///< Of the last sample above the threshold.
   TimePoint voice_time_ = kDistantPast;

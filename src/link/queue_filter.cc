@@ -31,6 +31,15 @@ bool QueueFilter::add_sample(TimePoint send_time, Duration extra_delay, bool exp
   const Entry entry{send_time, extra_delay};
   const bool is_stall = detect_stall(entry, now);
   if (!is_stall) update_jitter(entry);
+  last_entry_ = entry;
+  // One brief stall delays all packets of a burst, so together they are one sample.
+  if (is_fresh(now) &&
+      std::chrono::abs(send_time - entries_[0].send_time) < kMinIndependentInterval) {
+    entries_[0].extra_delay = std::min(entries_[0].extra_delay, extra_delay);
+    queue_delay_ = std::min(queue_delay_, extra_delay);
+    sample_time_ = now;
+    return false;
+  }
   Duration delay = std::min(extra_delay, entries_[0].extra_delay);
   if (send_time - entries_[1].send_time < kThirdSampleWindow)
     delay = std::min(delay, entries_[1].extra_delay);
@@ -43,7 +52,7 @@ bool QueueFilter::add_sample(TimePoint send_time, Duration extra_delay, bool exp
 }
 
 void QueueFilter::update_jitter(const Entry& entry) {
-  const Entry& previous = entries_[0];
+  const Entry& previous = last_entry_;
   if (previous.send_time == kDistantPast) return;
   // The changes of a queue are no jitter. They would raise the threshold that detects the queue.
   const Duration interval = entry.send_time - previous.send_time;
@@ -59,7 +68,7 @@ void QueueFilter::update_jitter(const Entry& entry) {
 }
 
 bool QueueFilter::detect_stall(const Entry& entry, TimePoint now) {
-  const Entry& previous = entries_[0];
+  const Entry& previous = last_entry_;
   const Duration send_interval = entry.send_time - previous.send_time;
   const Duration stall_delay = previous.extra_delay - queue_delay_;
   const bool continues_stall = stall_time_ == sample_time_ && stall_time_ != kDistantPast;

@@ -40,7 +40,8 @@ class QueueFilter {
   /// Returns whether `entry` was released together with the previous packet, and records the stall.
   bool detect_stall(const Entry& entry, TimePoint now);
 
-  std::array<Entry, 2> entries_;  ///< Newest first.
+  Entry last_entry_;
+  std::array<Entry, 2> entries_;  ///< The start and the least delay of each burst, newest first.
   TimePoint sample_time_ = kDistantPast;
   Duration queue_delay_{};
   Duration jitter_ = 1500us;

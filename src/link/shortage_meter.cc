@@ -8,9 +8,11 @@ namespace {
 
 // Jitter, or the transmission of a packet on a thin link, can look like a shorter queue.
 constexpr Duration kMinSaturatingExcess = 14ms;
-// A route that has become longer in a silence shows no step, but its delay is constant. So is that
-// of a full queue, which is longer.
-constexpr Duration kMaxRouteVariation = 4ms;
+// A route that has become longer in a silence shows no step, but its delay is constant, or drifts
+// by at most one part in this many of the time. A full queue is constant too, but is longer and
+// loses packets.
+constexpr int kRouteDriftDivisor = 100;
+constexpr Duration kMaxRouteVariation = 12ms;
 constexpr Duration kMaxRouteExcess = 40ms;
 // A queue that returns within this time counts as uninterrupted.
 constexpr Duration kMaxQueueInterval = 300ms;
@@ -32,7 +34,7 @@ constexpr Duration kReferenceInterval = 60ms;
 
 }  // namespace
 
-bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
+bool ShortageMeter::add_sample(Duration excess, bool has_loss, TimePoint now) {
   const bool is_draining = excess < kDrainingRatio * reference_excess_;
   if (now - reference_time_ > kReferenceInterval) {
     reference_excess_ = excess;
@@ -41,9 +43,12 @@ bool ShortageMeter::add_sample(Duration excess, TimePoint now) {
   if (excess <= Duration{}) return false;
   const Duration leaked_duration = get_queued_duration(now);
   const Duration interval = std::max(now - std::exchange(queue_time_, now), Duration{});
-  if (interval > kMaxQueueInterval) initial_excess_ = excess;
-  const bool may_be_route =
-      std::chrono::abs(excess - initial_excess_) < kMaxRouteVariation && excess < kMaxRouteExcess;
+  const Duration drift = interval / kRouteDriftDivisor;
+  route_excess_ = interval > kMaxQueueInterval
+                      ? excess
+                      : std::clamp(excess, route_excess_ - drift, route_excess_ + drift);
+  const bool may_be_route = std::chrono::abs(excess - route_excess_) < kMaxRouteVariation &&
+                            (excess < kMaxRouteExcess || !has_loss);
   // Any queue counts, but only one that is long and certain completes the saturation.
   const Duration limit = excess > kMinSaturatingExcess && !may_be_route ? get_max_queued_duration()
                                                                         : saturation_delay_;

@@ -12,9 +12,9 @@ class ShortageMeter {
  public:
   explicit ShortageMeter(Duration saturation_delay) : saturation_delay_(saturation_delay) {}
 
-  /// `excess` is the part of a queue that the level cannot drain. Returns whether the depth has
-  /// risen enough to be reported.
-  bool add_sample(Duration excess, TimePoint now);
+  /// `excess` is the part of a queue that the level cannot drain, and `has_loss` says that the
+  /// queue may be overflowing. Returns whether the depth has risen enough to be reported.
+  bool add_sample(Duration excess, bool has_loss, TimePoint now);
   void assume_saturation(TimePoint now);
 
   [[nodiscard]] bool is_saturated(TimePoint now) const {
@@ -30,7 +30,7 @@ class ShortageMeter {
   Duration saturation_delay_;
   Duration queued_duration_{};           ///< At `queue_time_`.
   TimePoint queue_time_ = kDistantPast;  ///< Of the last sample with a queue.
-  Duration initial_excess_{};            ///< Of the current queue.
+  Duration route_excess_{};      ///< Follows the excess as fast as the delay of a route can drift.
   Duration reference_excess_{};  ///< At `reference_time_`. A lower one shows that the queue drains.
   TimePoint reference_time_ = kDistantPast;
   float depth_ = 0;  ///< At `depth_time_`.

@@ -16,8 +16,7 @@ class StepDetector {
   void add_sample(TimePoint send_time, Duration extra_delay, Duration jitter) {
     const Duration previous_delay = std::exchange(last_delay_, extra_delay);
     const Duration tolerance = std::max(kMinTolerance, kJitterFactor * jitter);
-    if (extra_delay - previous_delay > std::max(kMinStep, tolerance) &&
-        previous_delay <= tolerance) {
+    if (extra_delay - previous_delay > tolerance && previous_delay <= tolerance) {
       start_step(send_time, extra_delay, jitter);
     } else if (step_ && std::chrono::abs(extra_delay - step_->delay) > step_->tolerance) {
       step_.reset();
@@ -26,9 +25,10 @@ class StepDetector {
 
   /// Takes a sample for a step whatever its size, because the delay before it was not observed.
   void start_step(TimePoint send_time, Duration extra_delay, Duration jitter) {
-    step_ = {
-        send_time, extra_delay,
-        std::max({kMinTolerance, kJitterFactor * jitter, extra_delay / kStepToleranceDivisor})};
+    step_ = {send_time, extra_delay,
+             std::min(std::max({kMinTolerance, kJitterFactor * jitter,
+                                extra_delay / kStepToleranceDivisor}),
+                      extra_delay / 2)};
   }
 
   /// Returns when the step occurred, or `kNever` unless every sample since has had its delay.
@@ -45,8 +45,6 @@ class StepDetector {
     Duration tolerance{};
   };
 
-  /// More than a queue adds between two samples.
-  static constexpr Duration kMinStep = 12ms;
   /// The baselines of several relays differ by a few milliseconds.
   static constexpr Duration kMinTolerance = 6ms;
   static constexpr int kJitterFactor = 3;

@@ -32,9 +32,9 @@ void mark_pending_servers_joining(PoolMapContents& contents);
 [[nodiscard]] Result<void> mark_servers_removed(std::span<const std::string> names,
                                                 ServerState state, PoolMapContents& contents);
 /// Starts a generation if `contents` declares the last servers with records of `previous` lost. No
-/// server is left to report the highest epoch, which a restored fleet directory lacks, and devices
-/// use the servers of a copied map only if its epoch is higher than theirs. Epochs rise by less
-/// than one per millisecond, so the generation continues from `unix_time_ms`.
+/// server is left to report the highest epoch or generation, which a restored fleet directory
+/// lacks. Epochs rise by less than one per millisecond, so the generation continues from
+/// `unix_time_ms`.
 void start_generation_if_rebuilt(const PoolMapContents& previous, std::uint64_t unix_time_ms,
                                  PoolMapContents& contents);
 /// Returns the map after the change. Preconditions: no server is pending, and every server of

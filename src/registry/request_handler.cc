@@ -134,7 +134,8 @@ void RequestHandler::handle_update(const Requester& requester, const RegistryReq
       (entry != nullptr && entry->record->conflicts_with(request.version, request.content))) {
     return replies_.send_reply(requester, {.status = RegistryReplyStatus::kSuperseded});
   }
-  if (request.version - stored.version > kMaxVersionIncrement) {
+  if (request.version > std::max(stored.version, kMaxClockGeneration * kVersionsPerGeneration) +
+                            kMaxVersionIncrement) {
     ++context_.counters.dropped_datagrams.malformed_count;
     return;
   }

@@ -8,9 +8,6 @@
 namespace roamlink {
 namespace {
 
-// The device received the cookie at its address, so a new owner gets media for at most this long.
-constexpr Duration kRecentCookieAge = 300ms;
-
 /// Returns whether `request` was sent after the last one that changed `binding`, given that one
 /// process sent both.
 bool has_newer_sequence(const BindRequest& request, const Binding& binding) {
@@ -20,9 +17,9 @@ bool has_newer_sequence(const BindRequest& request, const Binding& binding) {
 /// Returns the state of the hop after `proof`, given the `previous` one.
 std::unique_ptr<HopLink> update_hop(std::unique_ptr<HopLink> previous,
                                     const BindingTable::Proof& proof, bool is_renewal) {
-  if ((proof.request.features & kHopFeature) == 0) return nullptr;
   std::unique_ptr<HopLink> hop = previous ? std::move(previous) : std::make_unique<HopLink>();
   hop->record_proof(*proof.cookie_time, !is_renewal, proof.now);
+  hop->set_reported_rtt(proof.request.base_rtt, proof.now);
   hop->set_rank(static_cast<LinkRank>(proof.request.link_rank), proof.now);
   return hop;
 }
@@ -42,11 +39,9 @@ Binding* BindingTable::find_binding_or_sibling(BindingId id) {
   return binding;
 }
 
-BindingTable::BindingList BindingTable::list_hop_bindings(DeviceId device) {
+BindingTable::BindingList BindingTable::list_bindings(DeviceId device) {
   BindingList list;
-  for (const BindingId id : get_device_bindings(device)) {
-    if (Binding& binding = bindings_.at(id); binding.hop) list.push_back(&binding);
-  }
+  for (const BindingId id : get_device_bindings(device)) list.push_back(&bindings_.at(id));
   return list;
 }
 
@@ -127,20 +122,11 @@ BindingTable::Outcome BindingTable::bind_address(const Proof& proof, RouteMatch 
   }
   // A proof that newer updates have overtaken covers no route, but must not release the table.
   if (match.table == nullptr && request.route_proof != 0) match.table = binding.routes;
-  // An older cookie shows that the device sends from the address, but not that it still receives.
-  const bool is_requested = !is_renewal || (*proof.cookie_time > binding.cookie_time &&
-                                            *proof.cookie_time + 1ms >= binding.first_request_time);
-  const TimePoint recent_proof_end_time = std::min(
-      proof.arrival_time + kRecentProofAge,
-      is_requested
-          ? kNever
-          : std::max(binding.recent_proof_end_time, *proof.cookie_time + kRecentCookieAge));
   binding = {.flow = proof.flow,
              .routes = std::move(match.table),
              .hop = update_hop(std::move(binding.hop), proof, is_renewal),
              .proof_time = proof.arrival_time,
              .cookie_time = *proof.cookie_time,
-             .recent_proof_end_time = recent_proof_end_time,
              .device = request.device,
              .serial = request.serial,
              .route_revision = *revision,

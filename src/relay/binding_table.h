@@ -21,16 +21,12 @@ struct Binding {
   UdpFlow flow;
   /// The table of the process that made the last proof, or null. Its links share it.
   std::shared_ptr<RouteTable> routes;
-  /// Null unless the last proof listed `kHopFeature`. It outlasts a renewal.
+  /// Never null. It outlasts a renewal.
   std::unique_ptr<HopLink> hop;
   /// The earliest time at which the last proof can have reached this machine.
   TimePoint proof_time = kDistantPast;
   /// When the relay issued the cookie of the last proof. Orders the proofs of different processes.
   TimePoint cookie_time = kDistantPast;
-  /// Until when media that needs a recent proof is forwarded.
-  TimePoint recent_proof_end_time = kDistantPast;
-  /// When the first request for a recent proof since the last proof was sent.
-  TimePoint first_request_time = kNever;
   TimePoint proof_request_time = kDistantPast;
   DeviceId device{};
   std::uint32_t serial = 0;
@@ -91,8 +87,7 @@ class BindingTable {
   [[nodiscard]] Binding* find_binding(BindingId id);
   /// Returns the binding `id` or, if there is none, any other one of its device, or null.
   [[nodiscard]] Binding* find_binding_or_sibling(BindingId id);
-  /// Returns the bindings of `device` that have `kHopFeature`.
-  [[nodiscard]] BindingList list_hop_bindings(DeviceId device);
+  [[nodiscard]] BindingList list_bindings(DeviceId device);
   /// Applies the rules of docs/formats/relay.md. A proof with a newer certificate removes the
   /// device's other bindings.
   Outcome apply_request(const Proof& proof);

@@ -19,14 +19,32 @@ constexpr Duration kFrameInterval = 20ms;
 constexpr Duration kMaxEstimatedInterval = 3 * kFrameInterval;
 
 TimePoint get_unanswered_time(const Binding& binding, const Downlink::Packet& packet) {
-  return binding.hop->get_unanswered_time(binding.link, packet.delivery.handover);
+  return std::min(binding.hop->get_unanswered_time(binding.link, packet.delivery.handover),
+                  binding.hop->get_unanswered_time(binding.link, packet.delivery.shared_media));
+}
+
+/// A gateway delivers to an address of the listener that the relay does not see. That may be the
+/// address behind any other binding, or that of a direct path, so all have one limit.
+Downlink::Packet add_shared_media(Downlink::Packet packet, const Downlink::Context& context) {
+  if (std::ranges::none_of(context.bindings, is_gateway_link, &Binding::link)) return packet;
+  HandoverRecord& shared = packet.delivery.shared_media = {};
+  if (const HandoverRecord& handover = packet.delivery.handover; handover.suspended_links != 0)
+    shared = {.unanswered_time = kDistantPast, .receive_time = handover.receive_time};
+  for (const Binding* binding : context.bindings) binding->hop->share_unanswered_media(shared);
+  return packet;
+}
+
+LimitExtension get_extension(const Downlink::Packet& packet) {
+  if (!packet.delivery.options.allows_long_timeout) return LimitExtension::kNone;
+  return packet.is_realtime() ? LimitExtension::kCurrentRtt : LimitExtension::kBaseRtt;
 }
 
 /// Returns when unanswered media suspends `binding`, if `packet` is sent at `now`.
 TimePoint get_suspension_time(const Binding& binding, const Downlink::Packet& packet,
                               TimePoint now) {
-  return std::min(get_unanswered_time(binding, packet), now) +
-         binding.hop->get_unanswered_timeout(packet.delivery.options.allows_long_timeout);
+  const TimePoint unanswered_time = std::min(get_unanswered_time(binding, packet), now);
+  return unanswered_time +
+         binding.hop->get_lease_rtt().get_limit(get_extension(packet), unanswered_time);
 }
 
 /// P1: returns the time from which `packet` must not be sent to the address of `binding`.
@@ -60,7 +78,9 @@ bool needs_proof(const Binding& binding, const Downlink::Packet& packet, TimePoi
 }
 
 /// Returns whether the handover of `packet` soon suspends `binding`, which has no media to report.
-bool is_handover_expiring(const Binding& binding, const Downlink::Packet& packet, TimePoint now) {
+bool is_handover_expiring(const Binding& binding, Downlink::Packet packet, TimePoint now) {
+  // A link in use always has media in flight, which must not cost its standby a proof.
+  packet.delivery.shared_media = {};
   return !binding.hop->has_unanswered_media() && get_unanswered_time(binding, packet) != kNever &&
          binding.hop->is_answer_due(get_suspension_time(binding, packet, now), now);
 }
@@ -130,9 +150,10 @@ Downlink::Selection Downlink::select_links(const Packet& packet, const Context& 
   return {std::move(links)};
 }
 
-bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
+bool Downlink::send_packet(const Packet& original, LinkMask& sent_links,
                            const Context& context) const {
   const TimePoint now = context.now;
+  const Packet packet = add_shared_media(original, context);
   const Selection selection = select_links(packet, context);
   const Duration interval = packet.delivery.interval.value_or(Duration::zero());
   // A congested listener reports less often, and a lost report then delays a packet or two.
@@ -149,13 +170,14 @@ bool Downlink::send_packet(const Packet& packet, LinkMask& sent_links,
       sent_links |= get_link_bit(binding->link);
       HopLink& hop = *binding->hop;
       // Frames with a long deadline are still of use when jitter delays the answers.
-      const bool allows_jitter =
-          packet.is_realtime() && packet.delivery.options.allows_long_timeout;
+      const LimitExtension extension = get_extension(packet);
+      const bool allows_jitter = extension == LimitExtension::kCurrentRtt;
       const bool is_due =
           is_unconfirmed(*binding, now) ||
           hop.is_answer_due(get_suspension_time(*binding, packet, now),
                             request_time + (allows_jitter ? hop.get_extra_rtt() : Duration{}));
-      const bool requests_report = packet.has_media() && hop.needs_report(is_due, now);
+      const bool requests_report =
+          packet.has_media() && hop.needs_report(is_due, extension, interval, now);
       context.output.send_packet(
           *binding, packet, hop.record_packet(packet.has_media(), requests_report, interval, now),
           expiry_time);
@@ -230,8 +252,9 @@ Duration Downlink::estimate_interval(std::uint32_t sender_serial, TimePoint now)
 void Downlink::handle_probe(const Packet& probe, const Context& context) {
   const TimePoint now = context.now;
   input_time_ = now;
-  for (const Binding* binding : select_links(probe, context).selected) {
-    if (is_handover_expiring(*binding, probe, now) || needs_proof(*binding, probe, now))
+  const Packet packet = add_shared_media(probe, context);
+  for (const Binding* binding : select_links(packet, context).selected) {
+    if (is_handover_expiring(*binding, packet, now) || needs_proof(*binding, packet, now))
       request_proof(*binding, context);
   }
 }
@@ -276,7 +299,15 @@ void Downlink::retransmit_voice(const Binding& failed_binding, const Context& co
 void Downlink::describe_links(const Packet& packet, const Context& context,
                               FlowReport& report) const {
   const TimePoint now = context.now;
-  report.listener = get_status(now);
+  // Without a status, the speaker judges the listener by the unanswered age, and tries another
+  // relay.
+  const auto is_silent = [&](const Binding* binding) {
+    return binding->hop->has_report_timed_out(now) || !is_deliverable(*binding, packet, now);
+  };
+  if (status_.is_congested || !packet.is_realtime() ||
+      !std::ranges::all_of(select_links(packet, context).selected, is_silent)) {
+    report.listener = get_status(now);
+  }
   report.is_undeliverable = std::ranges::none_of(context.bindings, [&](const Binding* binding) {
     return (packet.is_realtime() || binding->link == packet.delivery.link) &&
            is_deliverable(*binding, packet, now);

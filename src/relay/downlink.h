@@ -22,7 +22,7 @@ enum class DownlinkState : std::uint8_t {
 };
 
 /// Selects the links of one listener, removes duplicates, and retransmits voice when a link fails.
-/// It is the relay's only check of P1 for bindings with `kHopFeature`. It has no timer: packets,
+/// It is the relay's only check of P1. It has no timer: packets,
 /// probes and reports drive it.
 class Downlink {
  public:
@@ -62,7 +62,7 @@ class Downlink {
   };
 
   struct Context {
-    /// The listener's bindings with `kHopFeature`, in any order. Methods reorder them.
+    /// The listener's bindings, in any order. Methods reorder them.
     std::span<Binding*> bindings;
     Output& output;
     RelayStats& stats;
@@ -109,9 +109,9 @@ class Downlink {
   [[nodiscard]] DownlinkState get_state(const Binding& preferred, const Packet& packet,
                                         TimePoint now) const;
   [[nodiscard]] Selection select_links(const Packet& packet, const Context& context) const;
-  /// Sends `packet` on the selected links that are not in `sent_links`, and adds them there.
+  /// Sends `original` on the selected links that are not in `sent_links`, and adds them there.
   /// Returns whether P1 allows any selected link.
-  bool send_packet(const Packet& packet, LinkMask& sent_links, const Context& context) const;
+  bool send_packet(const Packet& original, LinkMask& sent_links, const Context& context) const;
   bool forward_voice(Packet packet, const Context& context);
   /// Removes the packets that are too old, or that leave no room for another.
   void remove_old_packets(TimePoint now);

@@ -15,7 +15,7 @@ bool HoldQueue::hold_packet(const ForwardRequest& request, const Delivery& deliv
   }
   packets_.push_back({request.destination, request.sender_serial, request.traffic_class,
                       arrival_time, now, Bytes(request.packet.begin(), request.packet.end()),
-                      request.needs_recent_proof, delivery});
+                      delivery});
   by_destination_[request.destination].push_back(&packets_.back());
   ++sender_packet_counts_[request.sender_serial];
   return true;

@@ -20,7 +20,6 @@ struct HeldPacket {
   TimePoint arrival_time;  ///< At this machine.
   TimePoint hold_time;
   Bytes packet;
-  bool needs_recent_proof = false;
   Delivery delivery;
 };
 

@@ -11,12 +11,12 @@ constexpr Duration kMaxEchoAge = 8s;
 constexpr Duration kCookieResolution = 1ms;
 constexpr Duration kSaturatedEchoAge = 255ms;
 constexpr Duration kBaseRttLifetime = 10s;
-// Above this base RTT, an answer cannot arrive reliably within `kUnansweredTimeout`.
-constexpr Duration kLongRtt = 220ms;
+// A proof has the RTT of the previous one, which in a session is at most this old.
+constexpr Duration kMaxReportedRttAge = 5s;
 // For the queue and the jitter of one round trip.
 constexpr Duration kAnswerMargin = 20ms;
 // Behind a queue every packet is due for an answer, and more reports would lengthen that queue.
-constexpr Duration kMinReportInterval = 100ms;
+constexpr Duration kReportInterval = 100ms;
 // P1's limit for media to an address that has changed owner.
 constexpr Duration kFormerAddressLifetime = 5s;
 // Likewise for proof requests, which every listener behind a queue gets.
@@ -33,6 +33,12 @@ void HopLink::record_proof(TimePoint cookie_time, bool is_new_address, TimePoint
     *this = moved;
   }
   record_answer(std::min(cookie_time + kCookieResolution - 1ns, now));
+}
+
+void HopLink::set_reported_rtt(Duration base_rtt, TimePoint now) {
+  const bool has_newer_sample = now - lease_rtt_.get_sample_time() < kMaxReportedRttAge;
+  lease_rtt_.set_base_rtt(has_newer_sample ? std::min(base_rtt, latest_rtt_) : base_rtt);
+  if (base_rtt_time_ == kDistantPast && base_rtt > kMaxVoiceRtt) base_rtt_ = latest_rtt_ = base_rtt;
 }
 
 bool HopLink::accept_report(const LinkReport& report, TimePoint now) {
@@ -60,6 +66,7 @@ void HopLink::record_answer(TimePoint send_time) {
 }
 
 void HopLink::record_rtt(Duration rtt, TimePoint now) {
+  lease_rtt_.add_sample(rtt, now);
   latest_rtt_ = rtt;
   min_rtt_ = std::min(min_rtt_, rtt);
   if (rtt > base_rtt_ && now - base_rtt_time_ < kBaseRttLifetime) return;
@@ -94,17 +101,27 @@ TimePoint HopLink::get_unanswered_time(LinkId link, const HandoverRecord& handov
                   is_suspended ? answer_time_ : std::max(handover.unanswered_time, answer_time_));
 }
 
-Duration HopLink::get_unanswered_timeout(bool allows_long_timeout) const {
-  return allows_long_timeout && base_rtt_ > kLongRtt ? kUnansweredTimeout + 2 * base_rtt_
-                                                     : kUnansweredTimeout;
+void HopLink::share_unanswered_media(HandoverRecord& record) const {
+  if (!has_unanswered_media()) return;
+  record.unanswered_time = std::min(record.unanswered_time, unanswered_time_);
+  record.receive_time = std::max(record.receive_time, last_media_time_ + kMaxDeliveryDelay);
 }
 
 bool HopLink::is_answer_due(TimePoint expiry_time, TimePoint time) const {
   return time + 2 * (base_rtt_ + kAnswerMargin) >= expiry_time;
 }
 
-bool HopLink::needs_report(bool is_due, TimePoint now) const {
-  return (is_due || is_overdue_) && now - last_request_time_ >= kMinReportInterval;
+bool HopLink::needs_report(bool is_due, LimitExtension extension, Duration interval,
+                           TimePoint now) const {
+  // Media counts as unanswered from one request until the answer to the next.
+  const Duration rtt = lease_rtt_.get_rtt(extension, now);
+  const bool needs_short_interval =
+      rtt < kUnansweredTimeout && lease_rtt_.get_base_rtt() <= kMaxVoiceRtt;
+  const Duration report_interval =
+      needs_short_interval ? std::clamp(kUnansweredTimeout - rtt - kAnswerMargin - interval,
+                                        kAnswerMargin, kReportInterval)
+                           : kReportInterval;
+  return (is_due || is_overdue_) && now - last_request_time_ >= report_interval;
 }
 
 bool HopLink::has_report_timed_out(TimePoint now) const {

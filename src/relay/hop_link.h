@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/lease_rtt.h"
 #include "base/time_util.h"
 #include "wire/hop_messages.h"
 
@@ -32,20 +33,23 @@ struct Delivery {
   FlowOptions options;
   LinkId link{};  ///< For a packet outside PacketSpace::kRealtime.
   HandoverRecord handover;
+  /// Set by the Downlink: the unanswered media of the listener's links that may share an address.
+  HandoverRecord shared_media{};
 };
 
 /// Longer than a usual round trip, so that one proof answers a burst of packets.
 inline constexpr Duration kProofRequestInterval = 100ms;
 
-/// What a relay knows of the hop to a binding with `kHopFeature`: which media the device has
+/// What a relay knows of the hop to a binding: which media the device has
 /// answered, and which requests for an answer are outstanding. All times are on the relay's clock.
 class HopLink {
  public:
-  /// P1's limit for unanswered media.
-  static constexpr Duration kUnansweredTimeout = 300ms;
+  static constexpr Duration kUnansweredTimeout = kUnansweredMediaLimit;
 
   /// Records an accepted proof. With `is_new_address`, earlier media and round trips are discarded.
   void record_proof(TimePoint cookie_time, bool is_new_address, TimePoint now);
+  /// Applies `BindRequest::base_rtt`. The device measures it also while no media flows.
+  void set_reported_rtt(Duration base_rtt, TimePoint now);
   /// Applies an authentic `report`. Returns false, and changes nothing, unless it is the newest.
   bool accept_report(const LinkReport& report, TimePoint now);
 
@@ -57,7 +61,9 @@ class HopLink {
   [[nodiscard]] bool has_unanswered_former_address(TimePoint now) const;
   /// Returns the send time of the oldest media that is unanswered here or in `handover`, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time(LinkId link, const HandoverRecord& handover) const;
-  [[nodiscard]] Duration get_unanswered_timeout(bool allows_long_timeout) const;
+  /// Makes the unanswered media count for every link to which `record` is applied.
+  void share_unanswered_media(HandoverRecord& record) const;
+  [[nodiscard]] const LeaseRtt& get_lease_rtt() const { return lease_rtt_; }
   /// Returns the latest send time up to which the device has answered.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
 
@@ -65,7 +71,9 @@ class HopLink {
   /// time for one more request.
   [[nodiscard]] bool is_answer_due(TimePoint expiry_time, TimePoint time) const;
   /// Returns whether the next media must request a report, given that one `is_due` or not.
-  [[nodiscard]] bool needs_report(bool is_due, TimePoint now) const;
+  /// `interval` is the time until the media after that.
+  [[nodiscard]] bool needs_report(bool is_due, LimitExtension extension, Duration interval,
+                                  TimePoint now) const;
   [[nodiscard]] bool has_report_timed_out(TimePoint now) const;
   /// Returns by how much the latest round trip exceeded the base RTT.
   [[nodiscard]] Duration get_extra_rtt() const { return latest_rtt_ - base_rtt_; }
@@ -103,6 +111,7 @@ class HopLink {
   Duration latest_rtt_ = kInitialRtt;
   Duration min_rtt_ = Duration::max();  ///< Unlike `base_rtt_`, it never rises within a queue.
   TimePoint base_rtt_time_ = kDistantPast;
+  LeaseRtt lease_rtt_;
   TimePoint echo_time_ = kDistantPast;
   Duration echo_age_{};
   TimePoint rank_time_ = kDistantPast;

@@ -51,7 +51,7 @@ void RelayServer::copy_to_flows(const FanOutRequest& request, const SymmetricKey
   for (auto [server, flow, packet] : entries) {
     DatagramBuffer packet_buffer;
     ByteWriter packet_writer(packet_buffer);
-    encode_shared_packet(packet, packet_writer);
+    if (!request.body.empty()) encode_shared_packet(packet, packet_writer);
     flow.packet = packet_writer.get_written();
     // This relay's own report goes to the source of the request.
     if (server == server_id_) flow.report_binding.reset();
@@ -62,7 +62,10 @@ void RelayServer::copy_to_flows(const FanOutRequest& request, const SymmetricKey
     if (datagram.empty()) {
       ++stats_.malformed_count;
     } else if (server != server_id_) {
-      send_to_relay(server, request.sender_serial, flow.traffic_class, datagram, input);
+      send_to_relay(
+          server, request.sender_serial, TrafficClass::kVoice, datagram,
+          flow.options.allows_long_timeout ? LimitExtension::kCurrentRtt : LimitExtension::kNone,
+          input);
     } else if (dispatch_datagram_) {
       dispatch_datagram_(input.flow, datagram, input.arrival_time);
     } else {
@@ -77,25 +80,8 @@ void RelayServer::pass_to_relay(ServerId server, const ForwardRequest& request,
   DatagramBuffer buffer;
   const ByteView datagram = seal_relay_message(request, key, buffer);
   if (server == server_id_) return dispatch_datagram_(input.flow, datagram, input.arrival_time);
-  send_to_relay(server, request.sender_serial, request.traffic_class, datagram, input);
-}
-
-void RelayServer::send_to_relay(ServerId server, std::uint32_t sender_serial,
-                                TrafficClass traffic_class, ByteView datagram, const Input& input) {
-  const ServerInfo* info = pool_map_->find_server(server);
-  const AddressFamily family = input.flow.local.get_family();
-  const std::optional<SocketAddress> address =
-      info == nullptr ? std::nullopt : info->find_address(family, ServerPort::kRelay);
-  if (!address) {
-    ++stats_.undeliverable_count;
-    return;
-  }
-  // The request may have come over loopback, from a TCP tunnel, so the system selects the source.
-  const std::array<std::uint8_t, 16> zeros{};
-  const SocketAddress source(ByteView(zeros).first(address->get_ip().size()),
-                             input.flow.local.get_port());
-  enqueue_datagram(sender_serial, {{*address, source}, traffic_class, datagram},
-                   input.arrival_time);
+  send_to_relay(server, request.sender_serial, request.traffic_class, datagram,
+                LimitExtension::kNone, input);
 }
 
 }  // namespace roamlink

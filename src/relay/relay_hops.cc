@@ -1,4 +1,4 @@
-// The part of RelayServer that serves flows, link reports and bindings with `kHopFeature`.
+// The part of RelayServer that serves flows, link reports and downlinks.
 
 #include "crypto/hop_authentication.h"
 #include "relay/relay_server.h"
@@ -79,7 +79,7 @@ bool RelayServer::accept_flow_packet(const RelayFlow& flow, WideHopTime time, co
     ++stats_.replayed_count;
     return false;
   }
-  // A report would blame the speaker's uplink for the relay's delay.
+  // Without a kernel timestamp, a report would blame the speaker's uplink for the relay's delay.
   if (input.now - input.arrival_time > SendQueue::kMaxMediaAge) {
     ++stats_.expired_count;
     return false;
@@ -92,8 +92,8 @@ void RelayServer::forward_flow_packet(RelayFlow& flow, const HopFields& fields, 
                                       std::optional<BindingId> report_binding, const Input& input) {
   const TimePoint now = input.now;
   ++stats_.flow_packet_count;
-  FlowReport report = flow.record_packet(time, now);
-  BindingTable::BindingList bindings = bindings_.list_hop_bindings(flow.listener);
+  FlowReport report = flow.record_packet(time, input.receive_time);
+  BindingTable::BindingList bindings = bindings_.list_bindings(flow.listener);
   const Downlink::Context context{bindings, *this, stats_, now};
   Downlink& downlink = open_downlink(flow.listener, context);
   if (packet.bytes.empty()) {
@@ -124,7 +124,7 @@ void RelayServer::forward_flow_packet(RelayFlow& flow, const HopFields& fields, 
 void RelayServer::handle_request(const LinkReport& report, const Input& input) {
   const TimePoint now = input.now;
   const Binding* binding = bindings_.find_binding(report.binding);
-  if (binding == nullptr || !binding->hop || !binding->routes ||
+  if (binding == nullptr || !binding->routes ||
       !verify_relay_tag(input.datagram, binding->routes->get_hop_key())) {
     ++stats_.unauthenticated_count;
     return;
@@ -148,7 +148,7 @@ void RelayServer::handle_request(const LinkReport& report, const Input& input) {
     return;
   }
   ++stats_.link_report_count;
-  BindingTable::BindingList bindings = bindings_.list_hop_bindings(binding->device);
+  BindingTable::BindingList bindings = bindings_.list_bindings(binding->device);
   const Downlink::Context context{bindings, *this, stats_, now};
   open_downlink(binding->device, context).handle_report(report, *binding, context);
   release_to_downlink(*binding, now);
@@ -160,15 +160,14 @@ Downlink& RelayServer::open_downlink(DeviceId listener, const Downlink::Context&
 
 bool RelayServer::forward_to_downlink(DeviceId listener, const Downlink::Packet& packet,
                                       TimePoint now) {
-  BindingTable::BindingList bindings = bindings_.list_hop_bindings(listener);
+  BindingTable::BindingList bindings = bindings_.list_bindings(listener);
   const Downlink::Context context{bindings, *this, stats_, now};
   return open_downlink(listener, context).forward_packet(packet, context);
 }
 
 void RelayServer::hold_packet(DeviceId listener, const Downlink::Packet& packet, TimePoint now) {
-  // Without `kHopFeature`, the binding's proof must be recent instead.
   const ForwardRequest request{packet.traffic_class, get_hold_key(listener, packet),
-                               packet.sender_serial, packet.bytes, /*needs_recent_proof=*/true};
+                               packet.sender_serial, packet.bytes};
   if (!hold_queue_.hold_packet(request, packet.delivery, packet.arrival_time, now))
     ++stats_.undeliverable_count;
 }

@@ -13,20 +13,8 @@ namespace {
 
 // With one proof in 25 s or less, each binding is reported within its lifetime.
 constexpr Duration kReportPeriod = BindingTable::kLifetime / 2;
-constexpr std::uint64_t kRelayFeatures = kHopFeature | kFramePacketFeature;
 // The cache of senders' keys restarts at this size, about 40 MB.
 constexpr std::size_t kMaxCachedKeyCount = 500'000;
-
-/// P1 without `kHopFeature`: returns whether `packet` may be sent to the address of `binding`.
-bool is_deliverable(const Binding& binding, ByteView packet, bool needs_recent_proof,
-                    TimePoint now) {
-  if (binding.has_moved) return false;
-  const std::optional<PacketHeader> header = decode_packet_header(packet);
-  if (!header || !header->has_media) return true;
-  if (!binding.covers_route(header->connection_id)) return false;
-  if (!needs_recent_proof) return now - binding.proof_time < kMediaLeaseDuration;
-  return now < binding.recent_proof_end_time;
-}
 
 /// A request for a recent proof is a handover of every link.
 Delivery make_delivery(const ForwardRequest& request, TimePoint now) {
@@ -63,7 +51,9 @@ void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoin
   forwarding_keys_.clear();
   bindings_.remove_revoked(*pool_map_);
   flows_.remove_revoked(*pool_map_);
-  if (!has_same_servers) request_proofs(bindings_.list_addresses(), now);
+  if (has_same_servers) return;
+  update_leases();
+  request_proofs(bindings_.list_addresses(), now);
 }
 
 void RelayServer::request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now) {
@@ -71,7 +61,7 @@ void RelayServer::request_proofs(const std::vector<BoundAddress>& addresses, Tim
 }
 
 void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now,
-                                  Duration queue_delay) {
+                                  Duration queue_delay, TimePoint receive_time) {
   ++stats_.received_count;
   if (const ByteView response = stun_.answer_request(datagram, flow.remote, now);
       !response.empty()) {
@@ -84,7 +74,7 @@ void RelayServer::handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now
     flow.channel = envelope->channel;
     datagram = envelope->datagram;
   }
-  const Input input{flow, datagram, now - queue_delay, now};
+  const Input input{flow, datagram, now - queue_delay, now, std::min(receive_time, now)};
   if (const std::optional<HopRequest> request = decode_hop_request(datagram)) {
     std::visit([&](const auto& each) { handle_request(each, input); }, *request);
     return;
@@ -113,6 +103,10 @@ std::optional<RelayOutput> RelayServer::poll_datagram(TimePoint now) {
 
 void RelayServer::advance(TimePoint now) {
   while (const auto address = proof_rounds_.poll_recipient(now)) send_proof_request(*address, now);
+  if (now >= lease_time_) {
+    lease_time_ = kNever;
+    for (auto& [key, lease] : leases_) renew_lease(key.first, lease, now);
+  }
   if (now < sweep_time_) return;
   bindings_.remove_expired(now);
   hold_queue_.remove_expired(now);
@@ -124,7 +118,7 @@ void RelayServer::advance(TimePoint now) {
 }
 
 TimePoint RelayServer::get_next_timeout() const {
-  return std::min(sweep_time_, proof_rounds_.get_next_timeout());
+  return std::min({sweep_time_, lease_time_, proof_rounds_.get_next_timeout()});
 }
 
 RelayStats RelayServer::get_stats() const {
@@ -152,8 +146,9 @@ const SymmetricKey* RelayServer::authenticate_sender(std::uint32_t serial, ByteV
 }
 
 void RelayServer::handle_request(const ForwardRequest& request, const Input& input) {
-  if (authenticate_sender(request.sender_serial, input.datagram) != nullptr)
-    accept_packet(request, input);
+  if (authenticate_sender(request.sender_serial, input.datagram) == nullptr) return;
+  if (request.sender_serial == kRelaySerial) return handle_lease_message(request, input);
+  accept_packet(request, input);
 }
 
 void RelayServer::accept_packet(const ForwardRequest& request, const Input& input) {
@@ -169,7 +164,7 @@ void RelayServer::accept_packet(const ForwardRequest& request, const Input& inpu
   const BindingId id = std::get<BindingId>(request.destination);
   Binding* binding = bindings_.find_binding_or_sibling(id);
   const std::optional<PacketHeader> header =
-      binding != nullptr && binding->hop ? decode_packet_header(request.packet) : std::nullopt;
+      binding != nullptr ? decode_packet_header(request.packet) : std::nullopt;
   if (header) {
     const Downlink::Packet packet{request.packet,
                                   header,
@@ -206,30 +201,22 @@ void RelayServer::forward_to_device(DeviceId device, const ForwardRequest& reque
 bool RelayServer::forward_to_binding(Binding& binding, const ForwardRequest& request,
                                      const Input& input) {
   const TimePoint now = input.now;
-  const bool is_forwarded =
-      is_deliverable(binding, request.packet, request.needs_recent_proof, now);
-  // Also after a handshake, so that an idle device is ready for the media that follows.
-  // A recent proof expires before the sender can learn that the route works, so it is renewed.
-  const bool needs_proof = !is_forwarded || request.needs_recent_proof ||
-                           now - binding.proof_time >= kMediaLeaseDuration;
-  if (needs_proof && !binding.has_moved &&
+  if (binding.has_moved) return false;
+  // An idle device is then ready for the media that follows a handshake.
+  if (now - binding.proof_time >= kMediaLeaseDuration &&
       now - binding.proof_request_time >= kProofRequestInterval) {
     binding.proof_request_time = now;
-    if (request.needs_recent_proof)
-      binding.first_request_time = std::min(binding.first_request_time, now);
-    send_proof_request(binding.get_address(), now, request.needs_recent_proof);
+    send_proof_request(binding.get_address(), now);
   }
-  if (is_forwarded) {
-    send_to_binding(binding, request.sender_serial, request.traffic_class, request.packet,
-                    input.arrival_time, now);
-  }
-  return is_forwarded;
+  send_to_binding(binding, request.sender_serial, request.traffic_class, request.packet,
+                  input.arrival_time, now);
+  return true;
 }
 
 void RelayServer::send_to_binding(const Binding& binding, std::uint32_t sender_serial,
                                   TrafficClass traffic_class, ByteView packet,
                                   TimePoint arrival_time, TimePoint now) {
-  if (!binding.hop || classify_datagram(packet.front()) != DatagramProtocol::kConnection) {
+  if (classify_datagram(packet.front()) != DatagramProtocol::kConnection) {
     enqueue_datagram(sender_serial, {binding.flow, traffic_class, packet}, arrival_time);
     return;
   }
@@ -258,6 +245,10 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
     ++stats_.unauthenticated_count;
     return;
   }
+  if ((request.features & kHopFeature) == 0) {
+    ++stats_.malformed_count;
+    return;
+  }
   const TimePoint now = input.now;
   const BindingId id = make_binding_id(request.device, request.link);
   const Binding* previous = bindings_.find_binding(id);
@@ -273,7 +264,7 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
   }
   BindResponse response{request.link, request.sequence, BindStatus::kChallenge,
                         cookies_.issue_cookie(request.serial, input.flow, now), input.flow.remote};
-  response.features = request.features & kRelayFeatures;
+  response.features = request.features & kSupportedFeatures;
   if (outcome == Outcome::kChallenged) {
     send_reply(response, request.serial, key, input);
     return;
@@ -314,22 +305,12 @@ bool RelayServer::store_certificate(const BindRequest& request) {
 }
 
 void RelayServer::release_packets(const Binding& binding, bool is_new_address, TimePoint now) {
-  const auto send_held_packet = [&](const HeldPacket& held) {
+  release_to_downlink(binding, now);
+  if (!is_new_address) return;
+  for (const HeldPacket& held : hold_queue_.copy_packets(binding.device, now)) {
     send_to_binding(binding, held.sender_serial, held.traffic_class, held.packet, held.arrival_time,
                     now);
-  };
-  const auto try_forward = [&](const HeldPacket& held) {
-    if (!is_deliverable(binding, held.packet, held.needs_recent_proof, now)) return false;
-    send_held_packet(held);
-    return true;
-  };
-  if (binding.hop) {
-    release_to_downlink(binding, now);
-  } else {
-    hold_queue_.release_packets(make_binding_id(binding.device, binding.link), try_forward, now);
   }
-  if (is_new_address)
-    std::ranges::for_each(hold_queue_.copy_packets(binding.device, now), send_held_packet);
 }
 
 void RelayServer::handle_request(const CertificateRequest& request, const Input& input) {

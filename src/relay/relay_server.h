@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -17,6 +18,7 @@
 #include "relay/fan_out_replay_filter.h"
 #include "relay/flow_table.h"
 #include "relay/hold_queue.h"
+#include "relay/relay_lease.h"
 #include "relay/relay_types.h"
 #include "relay/send_queue.h"
 #include "wire/stun_responder.h"
@@ -55,9 +57,16 @@ class RelayServer final : private Downlink::Output {
   /// Asks the devices at `addresses`, which were bound before a restart, to bind again.
   void request_proofs(const std::vector<BoundAddress>& addresses, TimePoint now);
 
+  /// Keeps a lease for every other relay, from the socket of `local_address`, so that no copy waits
+  /// for one. Datagrams with `shard_byte` must reach this instance.
+  void lease_all_relays(const SocketAddress& local_address, std::uint8_t shard_byte);
+
   /// `queue_delay` is an upper bound of the time since `datagram` reached this machine. The age of
   /// a proof, of media and of an answer counts from then, since the relay may have been paused.
-  void handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now, Duration queue_delay = {});
+  /// `receive_time` is the earliest time at which `datagram` is known to have been here, such as
+  /// the kernel's timestamp. Flow reports measure the speaker's uplink up to it.
+  void handle_datagram(UdpFlow flow, ByteView datagram, TimePoint now, Duration queue_delay = {},
+                       TimePoint receive_time = kNever);
   /// Returns the next datagram to send. Its payload is valid until the next call of any method.
   [[nodiscard]] std::optional<RelayOutput> poll_datagram(TimePoint now);
   [[nodiscard]] bool has_output() const { return !send_queue_.is_empty(); }
@@ -68,12 +77,15 @@ class RelayServer final : private Downlink::Output {
 
  private:
   static constexpr Duration kSweepInterval = 5s;
+  /// No certificate has this serial, so only servers have its forwarding key.
+  static constexpr std::uint32_t kRelaySerial = 0;
 
   struct Input {
     const UdpFlow& flow;
     ByteView datagram;
     TimePoint arrival_time;  ///< The earliest possible.
     TimePoint now;
+    TimePoint receive_time = now;  ///< The latest possible arrival.
   };
 
   /// Returns the forwarding key of `serial` if that unrevoked member sent `datagram`, else null.
@@ -106,8 +118,23 @@ class RelayServer final : private Downlink::Output {
   void copy_to_flows(const FanOutRequest& request, const SymmetricKey& key, const Input& input);
   /// Returns whether `request` is for this relay and is no replay, and counts it otherwise.
   bool accept_fan_out(const FanOutRequest& request);
+  /// Prefers the family of `local_address`. Returns null if `server` has no address.
+  RelayLease* open_lease(ServerId server, const SocketAddress& local_address,
+                         std::uint8_t shard_byte);
+  /// Makes `leases_` follow the pool map.
+  void update_leases();
+  /// Any `traffic_class` but `kCheck` is media, which waits for a lease.
   void send_to_relay(ServerId server, std::uint32_t sender_serial, TrafficClass traffic_class,
-                     ByteView datagram, const Input& input);
+                     ByteView datagram, LimitExtension extension, const Input& input);
+  /// Returns false if `lease` allows no media.
+  bool send_leased_media(RelayLease& lease, std::uint32_t sender_serial, ByteView datagram,
+                         LimitExtension extension, TimePoint arrival_time, TimePoint now);
+  /// Sends the challenge of `lease` if it is due, and schedules the next.
+  void renew_lease(ServerId server, RelayLease& lease, TimePoint now);
+  void send_lease_message(const ForwardRequest& request, const UdpFlow& flow,
+                          TimePoint arrival_time);
+  /// Handles the challenge or response in an authentic `request` of another relay.
+  void handle_lease_message(ForwardRequest request, const Input& input);
   /// Sends `request`, which is one copy of a fan-out, to the relay of `server`.
   void pass_to_relay(ServerId server, const ForwardRequest& request, const SymmetricKey& key,
                      const Input& input);
@@ -146,6 +173,10 @@ class RelayServer final : private Downlink::Output {
   FlowTable flows_;
   absl::flat_hash_map<DeviceId, Downlink> downlinks_;
   Downlink unbound_downlink_;  ///< Stands in for every listener without a binding.
+  std::map<std::pair<ServerId, AddressFamily>, RelayLease> leases_;
+  /// The arguments of `lease_all_relays`.
+  std::vector<std::pair<SocketAddress, std::uint8_t>> lease_sources_;
+  TimePoint lease_time_ = kNever;  ///< No challenge of `leases_` is due before.
   HoldQueue hold_queue_;
   SendQueue send_queue_;
   Duration wall_clock_offset_{};

@@ -45,7 +45,7 @@ void ExpiryTimer::advance(TimePoint now) {
 }
 
 void ExpiryTimer::save_uptime(TimePoint now) {
-  if (table_.get_transfers().empty()) return;
+  // Also without transfers, because this commit repairs the files of the database.
   context_.store->raise_uptime(now - uptime_origin_);
   tasks_.run_task(std::bind_front(&TransferStore::save_uptime, context_.store), now);
 }

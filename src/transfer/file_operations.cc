@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "transfer/file_names.h"
+
 namespace roamlink {
 namespace {
 
@@ -28,6 +30,11 @@ Result<bool> check_existence(FileSystem& file_system, const std::string& path) {
   const Result<FileInfo> info = file_system.get_info(path);
   if (info || info.error().code == ErrorCode::kNotFound) return info.has_value();
   return tl::unexpected(info.error());
+}
+
+std::uint16_t find_mount_depth(FileSystem& file_system, std::string path) {
+  while (!file_system.get_info(path) && get_parent_path(path) != path) path = get_parent_path(path);
+  return file_system.get_mount_depth(path).value_or(0);
 }
 
 Result<bool> remove_if_present(FileSystem& file_system, const std::string& path) {

@@ -22,6 +22,11 @@ struct SharedBytes {
 }
 using SharedBuffer = decltype(allocate_shared_bytes(0));
 
+template <typename Value>
+[[nodiscard]] bool has_error(const Result<Value>& result, ErrorCode code) {
+  return !result && result.error().code == code;
+}
+
 /// Creates the file at `path` if it is missing, writes `data` and syncs it, but not its directory.
 Result<void> write_durably(FileSystem& file_system, const std::string& path, std::uint64_t offset,
                            ByteView data);
@@ -31,6 +36,10 @@ Result<void> remove_existing_file(FileSystem& file_system, const std::string& pa
 
 /// Returns whether `path` has an entry, and fails if that cannot be determined.
 Result<bool> check_existence(FileSystem& file_system, const std::string& path);
+
+/// Returns the FileSystem::get_mount_depth of the nearest ancestor of `path` that exists, which may
+/// be `path` itself. That of a dangling symbolic link is 0.
+std::uint16_t find_mount_depth(FileSystem& file_system, std::string path);
 
 /// Deletes the file at `path`. Returns whether it existed, and fails if it may remain.
 Result<bool> remove_if_present(FileSystem& file_system, const std::string& path);

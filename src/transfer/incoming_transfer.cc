@@ -425,8 +425,10 @@ void IncomingTransfer::abandon(TransferFailure failure, bool keeps_bytes, TimePo
         adopt_record(std::move(outcome.first), time);
         if (!handle_save_result(outcome.second)) return;
         delete_obsolete_bytes(time);
-        is_cancellation_unreported_ = false;
-        if (std::exchange(is_failure_unreported_, false)) {
+        // A temporary Endpoint leaves the stored event to the usual one, unless it has cancelled.
+        const bool raises_event =
+            std::exchange(is_cancellation_unreported_, false) || !context_.settings.is_temporary;
+        if (std::exchange(is_failure_unreported_, false) && raises_event) {
           context_.events.raise_stored_failure({make_final_incoming_event(record_)});
         }
       },

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
+#include "transfer/file_names.h"
 #include "transfer/file_operations.h"
 
 namespace roamlink {
@@ -33,6 +35,7 @@ struct LegacyFiles {
   std::vector<Slot> logged_slots;
   std::map<TransferId, TransferRecord> markers;
   std::map<TransferId, std::pair<std::uint64_t, std::uint64_t>> delivered_versions;
+  std::set<TransferId> unreadable_ids;  ///< Of record files.
 };
 
 /// Reads a checksum, and returns whether it is that of the part of `bytes` before it.
@@ -145,6 +148,11 @@ bool parse_marker_name(std::string name, LegacyFiles& files) {
   return true;
 }
 
+std::optional<TransferId> parse_id_prefix(const std::string& path) {
+  const std::string_view name = get_base_name(path);
+  return parse_transfer_id(name.substr(0, name.find_first_of(".-")));
+}
+
 Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path) {
   return file_system.open_file(path, OpenMode::kRead).and_then([](const auto& file) {
     return file->get_info().and_then([&](const FileInfo& info) {
@@ -155,10 +163,12 @@ Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path) 
 }
 
 /// `has_delivery_flag` stands for `may_be_delivered` in every unfinished outgoing file.
-void convert_files(LegacyFiles files, bool has_delivery_flag, StoreRows& rows) {
+void convert_files(LegacyFiles files, bool has_delivery_flag,
+                   const std::function<bool(TransferId)>& is_stored, StoreRows& rows) {
   std::map<TransferId, StoredTransferRecord> records;
   for (auto& [id, slot] : files.slots) {
-    if (files.slots.contains(slot.commit_id)) {
+    if (files.slots.contains(slot.commit_id) || files.unreadable_ids.contains(slot.commit_id) ||
+        is_stored(slot.commit_id)) {
       if (slot.mount_depth > 0)
         rows.directories.push_back({slot.stored.record.path, 0, slot.mount_depth});
       records[id] = std::move(slot.stored);
@@ -183,17 +193,22 @@ void convert_files(LegacyFiles files, bool has_delivery_flag, StoreRows& rows) {
     }
     rows.records.push_back({std::move(record)});
   }
+  std::erase_if(rows.records, [&](const StoredTransferRecord& stored) {
+    return files.unreadable_ids.contains(stored.record.id);
+  });
 }
 
 }  // namespace
 
-Result<LegacyRecords> read_legacy_records(FileSystem& file_system, const std::string& directory) {
+Result<LegacyRecords> read_legacy_records(FileSystem& file_system, const std::string& directory,
+                                          const std::function<bool(TransferId)>& is_stored) {
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
   if (!names && names.error().code != ErrorCode::kNotFound) return tl::unexpected(names.error());
   LegacyRecords records;
   LegacyFiles files;
   std::vector<std::string> marker_paths;
   std::vector<std::string> record_paths;
+  bool has_unreadable_log = false;
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
     const std::string path = fmt::format("{}/{}", directory, name);
     if (parse_marker_name(name, files)) {
@@ -203,7 +218,12 @@ Result<LegacyRecords> read_legacy_records(FileSystem& file_system, const std::st
     const bool is_record = name.ends_with(".transfer") || name.ends_with(".transfer.new");
     if (!is_record && !name.ends_with(".undo") && name != "uptime") continue;
     const Result<Bytes> content = read_whole_file(file_system, path);
-    if (!content) return tl::unexpected(content.error());
+    if (!content) {
+      records.read_error = content.error();
+      if (const auto id = parse_id_prefix(path); id && is_record) files.unreadable_ids.insert(*id);
+      has_unreadable_log |= name.ends_with(".undo");
+      continue;
+    }
     if (is_record && has_unknown_version(*content)) continue;
     record_paths.push_back(path);
     if (is_record) {
@@ -214,27 +234,42 @@ Result<LegacyRecords> read_legacy_records(FileSystem& file_system, const std::st
       decode_undo_log(*content, files);
     }
   }
-  if (marker_paths.empty() && record_paths.empty()) return records;
+  // The undo log may have any record, and would restore it after its deletion.
+  if (has_unreadable_log) return records;
+  const bool has_files = !marker_paths.empty() || !record_paths.empty();
+  for (std::vector<std::string>* paths : {&marker_paths, &record_paths}) {
+    std::erase_if(*paths, [&](const std::string& path) {
+      const std::optional<TransferId> id = parse_id_prefix(path);
+      return id && files.unreadable_ids.contains(*id) && !path.ends_with(".undo");
+    });
+  }
+  records.unreadable_ids = files.unreadable_ids;
+  if (!has_files) return records;
   const bool has_delivery_flag = check_existence(file_system, directory + ".flag").value_or(true) &&
                                  !file_system.get_info(directory + ".mask");
-  convert_files(std::move(files), has_delivery_flag, records.rows);
+  convert_files(std::move(files), has_delivery_flag, is_stored, records.rows);
   records.path_groups = {std::move(marker_paths), std::move(record_paths)};
   return records;
 }
 
-Result<void> remove_legacy_records(FileSystem& file_system, const std::string& directory,
-                                   const LegacyRecords& records) {
+Result<std::optional<Error>> remove_legacy_records(FileSystem& file_system,
+                                                   const std::string& directory,
+                                                   const LegacyRecords& records) {
+  std::optional<Error> error;
   for (const std::vector<std::string>& paths : records.path_groups) {
     for (const std::string& path : paths) {
-      if (auto removed = remove_existing_file(file_system, path); !removed) return removed;
+      if (auto removed = remove_existing_file(file_system, path); !removed) error = removed.error();
     }
-    if (auto synced = file_system.sync_directory(directory); !synced) return synced;
+    const Result<void> synced = file_system.sync_directory(directory);
+    if (!synced) return tl::unexpected(synced.error());
+    if (error) return error;
   }
+  if (records.read_error) return records.read_error;
   // These have no meaning without records.
   for (const char* suffix : {".flag", ".mask"}) {
     std::ignore = file_system.remove_file(directory + suffix);
   }
-  return {};
+  return std::nullopt;
 }
 
 void remove_legacy_spare_file(FileSystem& file_system, const std::string& directory) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,14 +21,22 @@ struct LegacyRecords {
   /// The files, in the order of their deletion. If any later ones remain, they yield no record
   /// whose id `rows` lacks.
   std::vector<std::vector<std::string>> path_groups;
+  std::optional<Error> read_error;
+  /// Their record may be in an unreadable file, so `rows` and `path_groups` omit them.
+  std::set<TransferId> unreadable_ids;
 };
 
-/// Blocks, and changes nothing. Fails if a file cannot be read, and skips a damaged one.
-Result<LegacyRecords> read_legacy_records(FileSystem& file_system, const std::string& directory);
+/// Blocks, and changes nothing. Skips a damaged or unreadable file. `is_stored` returns whether the
+/// database has a record.
+Result<LegacyRecords> read_legacy_records(
+    FileSystem& file_system, const std::string& directory,
+    const std::function<bool(TransferId)>& is_stored = [](TransferId /*id*/) { return false; });
 
-/// Durably deletes the files of `records`. Blocks.
-Result<void> remove_legacy_records(FileSystem& file_system, const std::string& directory,
-                                   const LegacyRecords& records);
+/// Deletes the files of `records`, and returns why any file remains. Fails if a deletion may not be
+/// durable. Blocks.
+Result<std::optional<Error>> remove_legacy_records(FileSystem& file_system,
+                                                   const std::string& directory,
+                                                   const LegacyRecords& records);
 
 /// Frees the space that release 0.3.0 has set aside. Blocks.
 void remove_legacy_spare_file(FileSystem& file_system, const std::string& directory);

@@ -14,9 +14,9 @@ constexpr Duration kMinPreemptionIdleTime = 4s;
 constexpr Duration kDeferredOfferInterval = 4s;
 constexpr Duration kHashingReportInterval = 200ms;
 
-std::unique_ptr<StreamInput> make_input(TransferStorage& storage, const TransferRecord& record) {
+std::unique_ptr<StreamInput> make_input(TransferContext& context, const TransferRecord& record) {
   if (record.kind != TransferKind::kStream) return nullptr;
-  return std::make_unique<StreamInput>(storage, record);
+  return std::make_unique<StreamInput>(context.storage, context.store, record);
 }
 
 }  // namespace
@@ -25,13 +25,13 @@ OutgoingTransfer::OutgoingTransfer(TransferContext& context, const TransferRecor
                                    TimePoint now)
     : StoredTransfer(context, record, now),
       committer_(context, record.id, std::nullopt),
-      input_(make_input(context.storage, record)) {}
+      input_(make_input(context, record)) {}
 
 OutgoingTransfer::OutgoingTransfer(TransferContext& context, const StoredTransferRecord& stored,
                                    TimePoint now)
     : StoredTransfer(context, stored, now),
       committer_(context, record_.id, record_),
-      input_(make_input(context.storage, record_)),
+      input_(make_input(context, record_)),
       absence_(Absence::kUnreported),
       is_source_unread_(true),
       has_submission_(record_.is_resubmitted) {
@@ -162,7 +162,7 @@ void OutgoingTransfer::store_at_shutdown(TimePoint now) {
   if (has_ended_) return;
   RecordBatcher::Preparation prepare;
   if (input_ && record_.phase <= RecordPhase::kSuspended) {
-    prepare = input_->make_final_append(record_, context_.store);
+    prepare = input_->make_final_append(record_);
   } else if (is_running() &&
              std::max(running_inspection_, due_inspection_) == InspectionKind::kSubmission) {
     // If this fails, the next start tries again and reports the error.

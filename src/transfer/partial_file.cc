@@ -234,14 +234,18 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
   // It may no longer be at its path.
   const std::shared_ptr<Directory> staging_directory = staging_directory_;
   close();
+  const bool is_local =
+      failure == TransferFailure::kCancelled || failure == TransferFailure::kExpired;
   if (record_.phase == RecordPhase::kPublishing) {
     const TransferResult<void> recovered = finish_recovery(file_system);
     close();
-    // Only this end may give up a directory that cannot show whether the file has its name.
-    const bool is_local =
-        failure == TransferFailure::kCancelled || failure == TransferFailure::kExpired;
-    if (!recovered && is_renamed_.value_or(!is_local)) {
-      return make_error(ErrorCode::kIo, recovered.error().detail);
+    if (!recovered) {
+      // Only this end may give up a directory that cannot show whether the file has its name, and
+      // a missing mount will show it.
+      if (is_renamed_.value_or(!is_local || recovered.error().is_mount_missing)) {
+        return make_error(ErrorCode::kIo, recovered.error().detail);
+      }
+      if (is_renamed_.has_value()) record_.stored_name.clear();
     }
   }
   if (record_.phase == RecordPhase::kCompleted || record_.phase == RecordPhase::kConfirmed)
@@ -254,7 +258,8 @@ Result<void> PartialFile::abandon(FileSystem& file_system, TransferFailure failu
     if (staging_directory) std::ignore = remove_staging_files(*staging_directory, record_.id);
     std::ignore = remove_bytes(file_system);
   }
-  return is_stored() ? saved : Result<void>();
+  // Only this end's record stops a sender that goes on offering the transfer.
+  return is_stored() || is_local ? saved : Result<void>();
 }
 
 Result<void> PartialFile::confirm(FileSystem& file_system) {

@@ -113,12 +113,8 @@ TransferResult<PartialFile::DeliveryStep> PartialFile::deliver_file(FileSystem& 
     }
     // The receive directory was renamed or replaced, or a file system was mounted.
     if (!is_same_directory(*destination->get_staging_directory(), *staging_directory_)) {
-      step = open_destination(file_system, record_.path, Subdirectories::kExisting)
-                 .map([&](const DirectoryChain& /*registered*/) {
-                   target =
-                       receive_directory_->share_directory(destination->get_staging_directory());
-                   return DeliveryStep::kMoveStarted;
-                 });
+      target = receive_directory_->share_directory(destination->get_staging_directory());
+      step = DeliveryStep::kMoveStarted;
       break;
     }
     const Result<DeliveryStep> renamed = rename_into(file_system, *destination);
@@ -154,7 +150,9 @@ Result<PartialFile::DeliveryStep> PartialFile::rename_into(FileSystem& file_syst
       return make_error(ErrorCode::kNotFound,
                         fmt::format("{} was moved or removed", final_directory.get_path()));
     }
-    Result<void> renamed = staging_directory_->rename_file(ready_name, final_directory, name);
+    // `staging_directory_` is the same directory, but may be open through a former mount.
+    Result<void> renamed =
+        destination.get_staging_directory()->rename_file(ready_name, final_directory, name);
     is_renamed_ = renamed.has_value();
     // A rename that reports an I/O error can have taken effect.
     if (!renamed && renamed.error().code == ErrorCode::kIo && !verifier.is_unchanged()) {

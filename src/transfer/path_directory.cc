@@ -53,8 +53,11 @@ class PathDirectory final : public Directory {
   Result<void> sync() override { return file_system_.sync_directory(path_); }
 
   [[nodiscard]] bool is_mount_point() override {
-    return file_system_.get_mount_depth(path_) !=
-           file_system_.get_mount_depth(get_parent_path(path_));
+    return get_mount_depth() != file_system_.get_mount_depth(get_parent_path(path_));
+  }
+
+  std::optional<std::uint16_t> get_mount_depth() override {
+    return file_system_.get_mount_depth(path_);
   }
 
  private:

@@ -16,6 +16,8 @@ constexpr Duration kRecentUseTime = 2s;
 /// Longer than the packet interval at the minimum rate.
 constexpr Duration kRecentAnswerTime = 500ms;
 constexpr Duration kDefaultRtt = 100ms;
+/// For this long after a pause, the receiver's link is taken to carry calls.
+constexpr Duration kPauseMemory = 60s;
 
 /// Keeps a link busy whose capacity varies.
 constexpr Duration kDeliveryRateQueueDelay = 50ms;
@@ -100,6 +102,7 @@ std::vector<FilePath> PathGroup::choose_paths(std::span<const FilePath> paths, T
            !direct_remote_links.test(to_underlying(path.remote_link));
   });
   chosen.resize(std::min(chosen.size(), kFileSpaceCount));
+  for (FilePath& path : chosen) path.serves_calls |= now < pause_end_time_ + kPauseMemory;
   return chosen;
 }
 
@@ -115,13 +118,11 @@ void PathGroup::refresh_selection(TimePoint now) {
   for (const FilePath& path : paths) {
     if (find_sender(path.id) == nullptr) selected_.push_back(create_sender(path, now));
   }
-  double connection_rate = 0;
-  for (const PathSender* sender : selected_) connection_rate += sender->get_remote_rate(now);
   for (const FilePath& path : paths) {
     PathSender& sender = *find_sender(path.id);
     const PathSender* predecessor = find_predecessor(path);
     if (predecessor != nullptr && predecessor != &sender) sender.inherit_rate(*predecessor, now);
-    sender.update_path(path, connection_rate, now);
+    sender.update_path(path, now);
     sender.handle_move(move_time_);
   }
   std::ranges::stable_sort(selected_, {}, &PathSender::get_rtt);
@@ -137,8 +138,7 @@ void PathGroup::verify_added_paths(std::span<const PathId> previous_paths, TimeP
   // A path between the links of a silent one is probably silent too.
   const auto replaces_silent_path = [&](const PathSender* sender) {
     const PathSender* predecessor = find_predecessor(sender->get_path());
-    return sender->get_path().idle_rtt && predecessor != nullptr && predecessor != sender &&
-           !predecessor->is_responsive();
+    return predecessor != nullptr && predecessor != sender && !predecessor->is_responsive();
   };
   const bool has_other_path = std::ranges::any_of(selected_, has_answered);
   for (PathSender* sender : selected_) {
@@ -199,6 +199,13 @@ void PathGroup::handle_acknowledgement(const PacketAcknowledgement& message, Tim
       senders_.at(to_underlying(message.space) - to_underlying(PacketSpace::kFirstFile));
   if (!sender) return;
   sender->handle_acknowledgement(message, now);
+}
+
+void PathGroup::handle_pause(Duration duration, std::uint64_t packet_number, TimePoint now) {
+  if (packet_number < pause_packet_number_) return;
+  pause_packet_number_ = packet_number;
+  pause_end_time_ = now + duration;
+  invalidate_paths();
 }
 
 void PathGroup::send_message(const TransferMessage& message, TimePoint now) {

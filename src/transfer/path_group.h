@@ -30,6 +30,9 @@ class PathGroup {
   /// Stops using all paths until the next `advance`. Their estimates are kept.
   void suspend(TimePoint now);
   void handle_acknowledgement(const PacketAcknowledgement& message, TimePoint now);
+  /// Applies a SenderPause of `duration`, unless one with a larger `packet_number` has arrived.
+  void handle_pause(Duration duration, std::uint64_t packet_number, TimePoint now);
+  [[nodiscard]] bool is_paused(TimePoint now) const { return now < pause_end_time_; }
 
   /// Returns the paths that may carry file bytes, lowest RTT first.
   [[nodiscard]] std::span<PathSender* const> get_selected_paths() const { return selected_; }
@@ -73,6 +76,8 @@ class PathGroup {
   /// When a path without a metered link last worked, or when the search for one began.
   TimePoint unmetered_time_;
   TimePoint move_time_ = kDistantPast;  ///< When a path last failed while another one worked.
+  TimePoint pause_end_time_ = kDistantPast;
+  std::uint64_t pause_packet_number_ = 0;
   std::size_t message_count_ = 0;
 };
 

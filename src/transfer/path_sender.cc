@@ -12,7 +12,6 @@ namespace {
 /// Packets become small below 200 kbit/s and full above 400 kbit/s.
 constexpr double kSmallPacketRate = 25'000;
 constexpr double kFullPacketRate = 50'000;
-constexpr std::size_t kMinWindowPacketCount = 4;
 /// The pacer makes up for a timer that is late by at most this.
 constexpr Duration kMaxPacingCredit = 3ms;
 /// A fast path wakes this rarely, and sends a batch.
@@ -28,7 +27,7 @@ constexpr Duration kBlackHoleTime = 500ms;
 
 FileCongestionController::Conditions get_conditions(const FilePath& path,
                                                     std::optional<double> ceiling) {
-  return {.idle_rtt = path.idle_rtt.value_or(path.rtt),
+  return {.idle_rtt = path.idle_rtt,
           .move_time = path.move_time,
           .has_own_queue = path.has_own_queue,
           .serves_calls = path.serves_calls,
@@ -53,8 +52,7 @@ PathSender::PathSender(const FilePath& path, PacketSpace space, Duration extra_q
       mtu_(path.max_payload_size + path.overhead_size),
       delivered_time_(now),
       pacing_time_(now) {
-  estimate_.set_initial_delay(path.rtt / 2, false);
-  if (!path.idle_rtt) legacy_controller_.emplace(path.rtt, extra_queue_delay);
+  estimate_.set_initial_delay(path.rtt / 2);
 }
 
 Duration PathSender::get_packet_interval(const SentPacket& packet) {
@@ -62,27 +60,14 @@ Duration PathSender::get_packet_interval(const SentPacket& packet) {
       std::chrono::duration<double>(static_cast<double>(packet.size) / packet.send_rate));
 }
 
-double PathSender::get_pacing_rate(TimePoint now) const {
-  return legacy_controller_ ? legacy_controller_->get_pacing_rate(now)
-                            : controller_.get_pacing_rate(now);
-}
+double PathSender::get_pacing_rate(TimePoint now) const { return controller_.get_pacing_rate(now); }
 
 bool PathSender::is_blocked() const {
-  const double window =
-      legacy_controller_ ? std::max(legacy_controller_->get_window(),
-                                    static_cast<double>(kMinWindowPacketCount * next_packet_size_))
-                         : controller_.get_window(next_packet_size_);
+  const double window = controller_.get_window(next_packet_size_);
   return static_cast<double>(size_in_flight_) >= window || !is_usable();
 }
 
-void PathSender::update_path(const FilePath& path, double connection_rate, TimePoint now) {
-  if (legacy_controller_) {
-    connection_rate_ = connection_rate;
-    path_.serves_calls = path.serves_calls;
-    legacy_controller_->handle_move(path.move_time);
-    if (path.limits_voice) legacy_controller_->yield_to_voice(now);
-    return;
-  }
+void PathSender::update_path(const FilePath& path, TimePoint now) {
   path_.has_voice = path.has_voice;
   controller_.set_conditions(get_conditions(path, ceiling_.get_rate(now)), now);
   if (data_time_ == kDistantPast) return;
@@ -91,18 +76,14 @@ void PathSender::update_path(const FilePath& path, double connection_rate, TimeP
   pacing_time_ = std::min(pacing_time_, data_time_ + get_packet_interval(packet));
 }
 
-void PathSender::handle_move(TimePoint move_time) {
-  if (legacy_controller_) return legacy_controller_->handle_move(move_time);
-  controller_.handle_move(move_time);
-}
+void PathSender::handle_move(TimePoint move_time) { controller_.handle_move(move_time); }
 
 bool PathSender::is_idle(TimePoint now) const {
-  const Duration rtt = legacy_controller_ ? Duration{} : estimate_.get_rtt();
-  return now - std::max(data_time_, inheritance_time_) > kIdleRestartTime + 2 * rtt;
+  return now - std::max(data_time_, inheritance_time_) > kIdleRestartTime + 2 * get_rtt();
 }
 
 void PathSender::inherit_rate(const PathSender& predecessor, TimePoint now) {
-  if (legacy_controller_ || !is_idle(now)) return;
+  if (!is_idle(now)) return;
   if (data_time_ != kDistantPast) controller_.restart_rate(now);
   // After a silence, either end may be on another network.
   controller_.inherit_rate(predecessor.controller_,
@@ -117,8 +98,7 @@ void PathSender::verify_path(TimePoint now) {
 std::size_t PathSender::choose_packet_size(TimePoint now) {
   const double rate = get_pacing_rate(now);
   if (rate < kSmallPacketRate) sends_small_packets_ = true;
-  if (rate > kFullPacketRate && (legacy_controller_ || controller_.has_sample()))
-    sends_small_packets_ = false;
+  if (rate > kFullPacketRate && controller_.has_sample()) sends_small_packets_ = false;
   return sends_small_packets_ ? std::min(kSmallPacketSize, mtu_.get_confirmed_size())
                               : mtu_.get_probe_size(now).value_or(mtu_.get_confirmed_size());
 }
@@ -132,10 +112,8 @@ std::size_t PathSender::get_segment_size(TimePoint now) {
 bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteView data,
                               TimePoint now) {
   assert(!data.empty());
-  if (data_time_ != kDistantPast && is_idle(now)) {
-    legacy_controller_ ? legacy_controller_->restart() : controller_.restart_rate(now);
-  }
-  if (!legacy_controller_ && now - send_time_ > kSparseInterval && controller_.needs_packet_pair())
+  if (data_time_ != kDistantPast && is_idle(now)) controller_.restart_rate(now);
+  if (now - send_time_ > kSparseInterval && controller_.needs_packet_pair())
     send_packet({path_.local_link, kProbeHandle}, {}, now);
   // Sizes count the largest header, so a probe also holds for later, larger offsets.
   SentPacket packet{.segment = {handle, {offset, offset + data.size()}},
@@ -150,7 +128,7 @@ bool PathSender::send_segment(TransferHandle handle, std::uint64_t offset, ByteV
   data_time_ = now;
   pacing_time_ =
       std::max(pacing_time_, now - kMaxPacingCredit) + get_packet_interval(packets_.back());
-  if (!legacy_controller_ && controller_.is_trickling(now)) trickle_time_ = pacing_time_;
+  if (controller_.is_trickling(now)) trickle_time_ = pacing_time_;
   return true;
 }
 
@@ -191,8 +169,7 @@ void PathSender::handle_acknowledgement(const PacketAcknowledgement& message, Ti
     answer_time_ = now;
     is_verifying_ = false;
     channel_.record_file_acknowledgement(path_.id, largest_packet->send_time, now);
-    // One timeout is usually the loss of the last packets, not an outage.
-    if (std::exchange(timeout_count_, 0) > 1 && legacy_controller_) legacy_controller_->restart();
+    timeout_count_ = 0;
     if (largest_packet->size > 0)
       ceiling_.record_delivery(largest_packet->send_time, largest_packet->target_rate);
     sample_packet(*largest_packet, message, now);
@@ -245,23 +222,13 @@ void PathSender::sample_packet(const SentPacket& packet, const PacketAcknowledge
   if (!packet.has_regular_size) return estimate_.add_rtt_sample(rtt, now);
   const Duration transit_time = transit_meter_.measure_transit(
       packet.send_time, message.arrival_time_us, packet.size, get_packet_interval(packet));
-  estimate_.add_sample({packet.send_time, transit_time, rtt / 2, rtt}, now);
+  estimate_.add_sample({packet.send_time, transit_time, rtt}, now);
   const double interval = to_seconds(std::max<Duration>(now - packet.delivered_time, 1us));
   const double delivery_rate =
       static_cast<double>(delivered_size_ - packet.delivered_size) / interval;
-  if (!legacy_controller_) {
-    return controller_.handle_sample({packet.send_time, transit_time, rtt, packet.size,
-                                      packet.send_rate, packet.target_rate, delivery_rate},
-                                     now);
-  }
-  legacy_controller_->handle_sample({.send_time = packet.send_time,
-                                     .transit_time = transit_time,
-                                     .packet_size = packet.size,
-                                     .send_rate = packet.send_rate,
-                                     .delivery_rate = delivery_rate,
-                                     .connection_rate = connection_rate_,
-                                     .serves_calls = path_.serves_calls},
-                                    estimate_, now);
+  controller_.handle_sample({packet.send_time, transit_time, rtt, packet.size, packet.send_rate,
+                             packet.target_rate, delivery_rate},
+                            now);
 }
 
 TimePoint PathSender::get_loss_time() const {
@@ -281,12 +248,8 @@ void PathSender::drop_resolved_packets(TimePoint now) {
   for (; !packets_.empty() && packets_.front().is_resolved; packets_.pop_front()) {
     const SentPacket& packet = packets_.front();
     // A large probe is lost at any rate.
-    if (packet.is_mtu_probe) continue;
-    if (legacy_controller_) {
-      legacy_controller_->handle_packet_result(packet.send_time, packet.is_lost, now);
-    } else {
+    if (!packet.is_mtu_probe)
       controller_.handle_packet_result(packet.send_time, packet.is_lost, now);
-    }
   }
 }
 
@@ -300,23 +263,19 @@ TimePoint PathSender::get_silence_time() const {
     return std::min(send_time_, std::max(packet.send_time, answer_time_)) + timeout;
   }
   const Duration backoff = timeout * (1 << std::min(timeout_count_ - 1, 4U));
-  return send_time_ + std::min(backoff, legacy_controller_ ? kMaxProbeInterval
-                                                           : std::max(kMaxProbeInterval, timeout));
+  return send_time_ + std::min(backoff, std::max(kMaxProbeInterval, timeout));
 }
 
 void PathSender::handle_timeout(TimePoint now, bool is_selected) {
   detect_losses(now);
-  if (now < get_silence_time()) return;
-  if (is_selected || !legacy_controller_) return handle_silence(now, is_selected);
-  abandon_packets(now);
+  if (now >= get_silence_time()) handle_silence(now, is_selected);
 }
 
 /// Stops sending file bytes on the path and sends probes instead. The probes stay in flight, so
 /// that a path whose delay has grown still gets an RTT sample.
 void PathSender::handle_silence(TimePoint now, bool is_selected) {
   constexpr std::size_t kMaxProbesInFlight = 8;
-  if (legacy_controller_ ? is_responsive() || packets_.size() >= kMaxProbesInFlight
-                         : timeout_count_ % kMaxProbesInFlight == kMaxProbesInFlight - 1) {
+  if (timeout_count_ % kMaxProbesInFlight == kMaxProbesInFlight - 1) {
     abandon_packets(now);
   }
   detect_black_hole();

@@ -3,8 +3,8 @@
 #include <deque>
 #include <vector>
 
+#include "link/delay_estimator.h"
 #include "link/file_congestion_controller.h"
-#include "link/file_rate_controller.h"
 #include "link/rate_ceiling.h"
 #include "transfer/mtu_search.h"
 #include "transfer/peer_channel.h"
@@ -22,7 +22,8 @@ struct LostSegment {
 /// space of its own. Lost bytes are appended to `lost_segments` and may be resent on any path.
 class PathSender {
  public:
-  /// The references must outlive this object. For `extra_queue_delay`, see FileRateController.
+  /// The references must outlive this object. For `extra_queue_delay`, see
+  /// FileCongestionController.
   PathSender(const FilePath& path, PacketSpace space, Duration extra_queue_delay,
              PeerChannel& channel, RateCeiling& ceiling, std::vector<LostSegment>& lost_segments,
              TimePoint now);
@@ -30,10 +31,6 @@ class PathSender {
   [[nodiscard]] const FilePath& get_path() const { return path_; }
   [[nodiscard]] Duration get_rtt() const { return estimate_.get_rtt(); }
   [[nodiscard]] TimePoint get_data_time() const { return data_time_; }
-  /// Returns the pacing rate, or 0 if the path is within one local network or has failed.
-  [[nodiscard]] double get_remote_rate(TimePoint now) const {
-    return is_responsive() && !estimate_.is_local() ? get_pacing_rate(now) : 0;
-  }
   [[nodiscard]] bool has_packets_in_flight() const { return !packets_.empty(); }
   /// Returns false from a timeout until the next acknowledgement.
   [[nodiscard]] bool is_responsive() const { return timeout_count_ == 0; }
@@ -41,9 +38,9 @@ class PathSender {
   [[nodiscard]] bool is_usable() const { return is_responsive() && !is_verifying_; }
   /// Returns when the last acknowledgement arrived.
   [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
-  /// Applies the current state of the same `path`. For `connection_rate`, see FileSample.
-  void update_path(const FilePath& path, double connection_rate, TimePoint now);
-  /// See FileRateController::handle_move.
+  /// Applies the current state of the same `path`.
+  void update_path(const FilePath& path, TimePoint now);
+  /// See FileCongestionController::handle_move.
   void handle_move(TimePoint move_time);
   /// Takes over the rate of `predecessor`, whose path has the same links, unless this path has sent
   /// lately.
@@ -118,8 +115,6 @@ class PathSender {
   RateCeiling& ceiling_;
   std::vector<LostSegment>& lost_segments_;
   FileCongestionController controller_;
-  /// Replaces `controller_` on a path of the first call core.
-  std::optional<FileRateController> legacy_controller_;
   DelayEstimator estimate_;
   TransitMeter transit_meter_;
   MtuSearch mtu_;
@@ -130,7 +125,6 @@ class PathSender {
   std::uint64_t delivered_size_ = 0;
   TimePoint delivered_time_;
 
-  double connection_rate_ = 0;
   bool sends_small_packets_ = true;
   std::size_t next_packet_size_ = kSmallPacketSize;
   TimePoint pacing_time_;

@@ -40,9 +40,7 @@ struct FilePath {
   std::optional<double> max_bytes_per_s;
   /// Other phones' calls are assumed on the link, so `max_bytes_per_s` needs no sign of them.
   bool is_link_shared = false;
-  /// An estimate of the RTT from before any queue. The first call core has none, and its paths use
-  /// FileRateController instead of FileCongestionController.
-  std::optional<Duration> idle_rtt;
+  Duration idle_rtt{};  ///< An estimate of the RTT from before any queue.
 };
 
 /// An authenticated packet in any space except PacketSpace::kRealtime.
@@ -81,6 +79,12 @@ class PeerChannel {
   virtual void report_path_timeout(PathId path, TimePoint now) = 0;
 };
 
+/// What else uses the links of a device.
+struct LinkLoad {
+  bool has_calls = false;
+  Duration backlog{};  ///< The longest queue that a working link has recently had.
+};
+
 /// What transfers need from their Endpoint. No method calls back into the transfer module.
 class PeerConnector {
  public:
@@ -90,9 +94,11 @@ class PeerConnector {
   [[nodiscard]] virtual Result<void> validate_peer_name(std::string_view name) const = 0;
   /// Opens a connection to `peer` if none exists, and counts as a session on it until
   /// `release_peer` or until the connection closes. Idempotent. The outcome is reported by
-  /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed.
-  virtual Result<void> retain_peer(std::string_view peer, TimePoint now) = 0;
+  /// TransferManager::handle_peer_connected or TransferManager::handle_peer_closed. With
+  /// `is_retry`, the peer has stopped answering, and is searched for rarely.
+  virtual Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) = 0;
   virtual void release_peer(DeviceId peer, TimePoint now) = 0;
+  [[nodiscard]] virtual LinkLoad get_link_load() const = 0;
 };
 
 }  // namespace roamlink

@@ -21,6 +21,11 @@ constexpr std::uint64_t kSharedWindow = 24 << 20;
 constexpr std::uint64_t kMinWindow = 256 << 10;
 /// An attempt without packets is dropped; its sender offers it again if it still exists.
 constexpr Duration kAttemptTimeout = 10min;
+/// A pause outlasts the loss of two renewals.
+constexpr Duration kPauseDuration = 16s;
+constexpr Duration kPauseRenewalInterval = 5s;
+/// Between two SenderPause messages with which the sender has not complied.
+constexpr Duration kPauseRepeatInterval = 250ms;
 
 bool is_allowed_sender(const TransferSettings& settings, std::string_view sender) {
   const auto matches_sender = [name = std::string(sender)](const std::string& pattern) {
@@ -43,7 +48,8 @@ PeerReceiver::PeerReceiver(TransferContext& context, TransferTable& table, PeerC
     : context_(context),
       table_(table),
       channel_(channel),
-      inquirer_(context, table, compute_device_id(channel.get_peer_name())) {}
+      peer_(compute_device_id(channel.get_peer_name())),
+      inquirer_(context, table, peer_) {}
 
 void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPacket& packet,
                                   TimePoint now) {
@@ -52,14 +58,17 @@ void PeerReceiver::handle_segment(const FileSegment& segment, const TransferPack
   FileSpace& space = spaces_[packet.space];
   space.tracker.record_packet(packet.packet_number, now);
   space.route = latest_route_ = {packet.arrival_link, segment.sender_link, packet.reverse_path};
-  if (!segment.data.empty()) space.data_time = now;
+  if (!segment.data.empty()) {
+    space.data_time = now;
+    context_.admission.record_bytes(peer_, granted_size_, now);
+    pause_due_time_ = is_paused_ ? pause_send_time_ + kPauseRepeatInterval : kNever;
+  }
   // A sender repeats its probe if the acknowledgements are lost, perhaps at a relay that has
   // failed.
   if (std::exchange(space.follows_probe, segment.data.empty()) && space.follows_probe &&
       !packet.reverse_path) {
     const FilePath* path = find_answer_path(space.route, now);
-    if (path != nullptr && path->is_relayed && path->idle_rtt)
-      channel_.report_path_timeout(path->id, now);
+    if (path != nullptr && path->is_relayed) channel_.report_path_timeout(path->id, now);
   }
 }
 
@@ -174,7 +183,7 @@ std::optional<TransferError> PeerReceiver::check_offer(const TransferOffer& offe
     }
     if (record.phase >= RecordPhase::kCompleted) return std::nullopt;
   }
-  if (context_.load_error) {
+  if (stored == nullptr && context_.load_error) {
     // The transfer may be stored, and even delivered.
     return TransferError{context_.is_load_failure_persistent ? TransferFailure::kReceiverIoError
                                                              : TransferFailure::kPeerUnreachable,
@@ -237,7 +246,7 @@ void PeerReceiver::refuse_offer(const TransferOffer& offer, const TransferError&
 void PeerReceiver::handle_abort(const TransferAbort& abort, std::uint64_t packet_number,
                                 TimePoint now) {
   const auto transfer = table_.find_transfer<IncomingTransfer>(abort.id);
-  if (context_.load_error) return;
+  if (!transfer && context_.load_error) return;
   if (!transfer || transfer->has_ended()) {
     unrecorded_abort_number_ = std::max(unrecorded_abort_number_, packet_number);
   }
@@ -258,7 +267,22 @@ void PeerReceiver::handle_disconnected(CloseReason reason, TimePoint now) {
   attempts_.clear();
 }
 
+void PeerReceiver::advance_pause(TimePoint now) {
+  const SenderAdmission::State state = context_.admission.get_state(peer_);
+  const bool is_waiting = state == SenderAdmission::State::kWaiting;
+  if (std::exchange(is_paused_, is_waiting) == is_waiting && now < pause_due_time_) return;
+  const Duration duration = is_waiting ? kPauseDuration : Duration{};
+  send_message(SenderPause{static_cast<std::uint16_t>(duration / 1ms)}, latest_route_, now);
+  pause_send_time_ = now;
+  pause_due_time_ = now + (is_waiting ? kPauseRenewalInterval : kPauseRepeatInterval);
+  if (state == SenderAdmission::State::kIdle) pause_due_time_ = kNever;
+  // A paused sender sends no queries.
+  for (auto& [handle, attempt] : attempts_) attempt.packet_time = now;
+}
+
 void PeerReceiver::advance(TimePoint now) {
+  // The pause precedes the acknowledgement that would open the sender's window.
+  advance_pause(now);
   for (auto& [id, space] : spaces_) {
     if (now < space.tracker.get_next_timeout()) continue;
     send_message(space.tracker.take_acknowledgement(id, now), space.route, now);
@@ -300,6 +324,7 @@ void PeerReceiver::advance_attempts(TimePoint now) {
     if (has_ended) transfer.end_attempt(now);
     entry = has_ended ? attempts_.erase(entry) : std::next(entry);
   }
+  granted_size_ = granted_size;
 }
 
 const FilePath* PeerReceiver::find_answer_path(const ArrivalRoute& route, TimePoint now) {
@@ -322,7 +347,8 @@ void PeerReceiver::send_message(const TransferMessage& message, const ArrivalRou
 }
 
 TimePoint PeerReceiver::get_next_timeout() const {
-  TimePoint timeout = inquirer_.get_next_timeout();
+  TimePoint timeout = std::min(
+      {inquirer_.get_next_timeout(), pause_due_time_, context_.admission.get_next_timeout(peer_)});
   for (const auto& [id, space] : spaces_) {
     timeout = std::min(timeout, space.tracker.get_next_timeout());
   }

@@ -18,6 +18,9 @@ class PeerReceiver {
  public:
   /// The references must outlive this object.
   PeerReceiver(TransferContext& context, TransferTable& table, PeerChannel& channel);
+  PeerReceiver(const PeerReceiver&) = delete;
+  PeerReceiver& operator=(const PeerReceiver&) = delete;
+  ~PeerReceiver() { context_.admission.remove_sender(peer_); }
 
   void handle_segment(const FileSegment& segment, const TransferPacket& packet, TimePoint now);
   /// Ignores the messages that a receiver sends, but answers a RecordQuery.
@@ -53,6 +56,8 @@ class PeerReceiver {
   /// Returns the path for answers to a packet that came over `route`, or null if it has none.
   [[nodiscard]] const FilePath* find_answer_path(const ArrivalRoute& route, TimePoint now);
   void advance_attempts(TimePoint now);
+  /// Tells the sender whether it must wait for its turn, until it complies.
+  void advance_pause(TimePoint now);
   void handle_offer(const TransferOffer& offer, TimePoint now);
   void drop_stalest_attempt(TimePoint now);
   void handle_offer_part(const OfferPart& part, TimePoint now);
@@ -68,6 +73,11 @@ class PeerReceiver {
   TransferContext& context_;
   TransferTable& table_;
   PeerChannel& channel_;
+  DeviceId peer_;
+  std::uint64_t granted_size_ = 0;  ///< The sum over all attempts, as of the last `advance`.
+  bool is_paused_ = false;          ///< According to the last SenderPause.
+  TimePoint pause_send_time_ = kDistantPast;
+  TimePoint pause_due_time_ = kNever;  ///< Of the next SenderPause.
   std::map<PacketSpace, FileSpace> spaces_;
   absl::btree_map<TransferHandle, Attempt> attempts_;
   ArrivalRoute latest_route_;

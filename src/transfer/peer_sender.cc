@@ -28,6 +28,11 @@ std::string get_destination(const OutgoingTransfer& transfer) {
   return record.name.substr(0, slash_index == std::string::npos ? 0 : slash_index);
 }
 
+bool is_progress_query(const TransferMessage& message) {
+  const auto* query = std::get_if<TransferQuery>(&message);
+  return query != nullptr && !query->final_digest;
+}
+
 }  // namespace
 
 void PeerSender::submit_transfer(const std::shared_ptr<OutgoingTransfer>& transfer, TimePoint now) {
@@ -50,17 +55,24 @@ void PeerSender::handle_connected(PeerChannel& channel, TimePoint now) {
 }
 
 void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
+  if (paths_ && reason == TransferFailure::kRevoked) {
+    // The transfers of which the revoked phone has nothing wait for the next lookup, which may find
+    // a replacement.
+    for (const auto& transfer : active_) {
+      const TransferRecord& record = transfer->get_record();
+      if (record.acknowledged.size > 0 || record.may_be_delivered)
+        transfer->handle_disconnected(reason, now);
+    }
+    discard_aborts(now);
+    reason = TransferFailure::kPeerUnreachable;
+  }
   paths_.reset();
   if (reason == TransferFailure::kUnknownPeer && has_connected_) {
     reason = TransferFailure::kPeerUnreachable;
   }
   for (const auto& transfer : active_) transfer->handle_disconnected(reason, now);
   for (const auto& stream : preempted_streams_) stream->handle_disconnected(reason, now);
-  if (reason == TransferFailure::kRevoked) {
-    for (const Abort& abort : std::exchange(aborts_, {})) {
-      abort.transfer->discard_abort(now);
-    }
-  }
+  if (reason == TransferFailure::kRevoked) discard_aborts(now);
   if (reason != TransferFailure::kPeerUnreachable) {
     outage_ = {reason, 0, end_index_};
   } else if (!outage_) {  // A final reason ends only after the whole queue has been notified.
@@ -68,8 +80,18 @@ void PeerSender::handle_disconnected(TransferFailure reason, TimePoint now) {
   }
 }
 
+void PeerSender::discard_aborts(TimePoint now) {
+  for (const Abort& abort : std::exchange(aborts_, {})) abort.transfer->discard_abort(now);
+}
+
 void PeerSender::handle_paths_changed() {
   if (paths_) paths_->invalidate_paths();
+}
+
+void PeerSender::handle_pause(const SenderPause& pause, std::uint64_t packet_number,
+                              TimePoint now) {
+  assert(paths_);
+  paths_->handle_pause(std::chrono::milliseconds(pause.duration_ms), packet_number, now);
 }
 
 void PeerSender::handle_message(const TransferMessage& message, TimePoint now) {
@@ -105,7 +127,8 @@ void PeerSender::advance(TimePoint now) {
     requeue_lost_segments();
     for (const auto& transfer : active_) {
       if (transfer->is_attempt_due(now)) transfer->start_attempt(context_.allocate_handle(), now);
-      if (auto message = transfer->poll_message(paths_->get_max_rtt(), now)) {
+      auto message = transfer->poll_message(paths_->get_max_rtt(), now);
+      if (message && !(paths_->is_paused(now) && is_progress_query(*message))) {
         for (const TransferMessage& part : split_message(std::move(*message))) {
           paths_->send_message(part, now);
         }
@@ -324,7 +347,7 @@ void PeerSender::send_segments(TimePoint now) {
 bool PeerSender::send_next_segment(PathSender& path, TimePoint now) {
   const std::size_t size = path.get_segment_size(now);
   if (size == 0) return false;
-  for (std::size_t count = 0; count < active_.size(); ++count) {
+  for (std::size_t count = 0; count < active_.size() && !paths_->is_paused(now); ++count) {
     OutgoingTransfer& transfer = *active_[next_active_index_++ % active_.size()];
     const SendBuffer::Segment segment = transfer.take_segment(size);
     if (segment.data.empty()) continue;

@@ -31,6 +31,8 @@ class PeerSender {
   /// Passes `reason` to OutgoingTransfer::handle_disconnected; for queued transfers, in steps.
   void handle_disconnected(TransferFailure reason, TimePoint now);
   void handle_paths_changed();
+  /// Precondition: the peer is connected.
+  void handle_pause(const SenderPause& pause, std::uint64_t packet_number, TimePoint now);
   /// Ignores the messages that a sender sends. Precondition: the peer is connected.
   void handle_message(const TransferMessage& message, TimePoint now);
 
@@ -78,6 +80,7 @@ class PeerSender {
   bool obtain_slot(TimePoint now);
   void notify_queue(TimePoint now);
   void advance_aborts(TimePoint now);
+  void discard_aborts(TimePoint now);
   [[nodiscard]] std::size_t get_sendable_abort_count() const;
   void confirm_abort(const AbortConfirmation& confirmation, TimePoint now);
   void requeue_lost_segments();

@@ -23,11 +23,17 @@ TransferFailure convert_close_reason(CloseReason reason) {
 
 PeerSession::PeerSession(TransferContext& context, TransferTable& table, PeerConnector& connector,
                          std::string_view peer)
-    : context_(context), table_(table), connector_(connector), peer_(peer), sender_(context) {}
+    : context_(context),
+      table_(table),
+      connector_(connector),
+      peer_(peer),
+      peer_id_(compute_device_id(peer)),
+      sender_(context) {}
 
 void PeerSession::reset_backoff() {
   connect_time_ = kDistantPast;
   backoff_ = {};
+  is_retry_ = false;
 }
 
 void PeerSession::handle_connected(PeerChannel& channel, TimePoint now) {
@@ -47,6 +53,7 @@ void PeerSession::handle_closed(CloseReason reason, TimePoint now) {
   receiver_.reset();
   sender_.handle_disconnected(convert_close_reason(reason), now);
   is_retained_ = false;
+  is_retry_ = reason != CloseReason::kPeerRestarted && reason != CloseReason::kPeerClose;
   backoff_ = std::clamp(2 * backoff_, kMinReconnectBackoff, kMaxReconnectBackoff);
   connect_time_ = now + generate_jitter(context_.random, backoff_);
 }
@@ -60,6 +67,8 @@ bool PeerSession::handle_packet(const TransferPacket& packet, TimePoint now) {
   }
   const std::optional<TransferMessage> message = decode_transfer_message(packet.payload);
   if (!message) return false;
+  if (const auto* pause = std::get_if<SenderPause>(&*message))
+    sender_.handle_pause(*pause, packet.packet_number, now);
   sender_.handle_message(*message, now);
   receiver_->handle_message(*message, packet, now);
   return true;
@@ -70,12 +79,16 @@ bool PeerSession::has_work() const {
 }
 
 void PeerSession::advance(TimePoint now) {
+  SenderAdmission& admission = context_.admission;
+  if (admission.get_state(peer_id_) != SenderAdmission::State::kIdle)
+    admission.advance(connector_.get_link_load(), now);
   if (receiver_) receiver_->advance(now);
+  if (receiver_ && !receiver_->has_work()) admission.remove_sender(peer_id_);
   sender_.advance(now);
   if (!has_work()) {
-    if (std::exchange(is_retained_, false)) connector_.release_peer(compute_device_id(peer_), now);
+    if (std::exchange(is_retained_, false)) connector_.release_peer(peer_id_, now);
   } else if (!is_retained_ && now >= connect_time_) {
-    is_retained_ = connector_.retain_peer(peer_, now).has_value();
+    is_retained_ = connector_.retain_peer(peer_, is_retry_, now).has_value();
     if (!is_retained_ && !receiver_) handle_closed(CloseReason::kPeerUnreachable, now);
     if (!is_retained_ && receiver_) connect_time_ = now + kMaxReconnectBackoff;
   }

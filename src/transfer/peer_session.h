@@ -38,9 +38,11 @@ class PeerSession {
   TransferTable& table_;
   PeerConnector& connector_;
   std::string peer_;
+  DeviceId peer_id_;
   PeerSender sender_;
   std::optional<PeerReceiver> receiver_;  ///< Has a value while the peer is connected.
   bool is_retained_ = false;
+  bool is_retry_ = false;  ///< See `PeerConnector::retain_peer`.
   TimePoint connect_time_ = kDistantPast;
   Duration backoff_{};
 };

@@ -14,12 +14,6 @@ std::string get_identity_name(const DirectoryIdentity& identity) {
   return fmt::format("{}{:016x}.identity", kPartialFilePrefix, identity.id);
 }
 
-/// Returns `path` itself if it exists.
-std::string find_existing_ancestor(FileSystem& file_system, std::string path) {
-  while (!file_system.get_info(path) && get_parent_path(path) != path) path = get_parent_path(path);
-  return path;
-}
-
 /// Returns whether `path` is `directory` or below it.
 bool is_within(const std::string& path, const std::string& directory) {
   return (path + "/").starts_with(directory + "/");
@@ -29,8 +23,17 @@ bool is_within(const std::string& path, const std::string& directory) {
 
 void ReceiveDirectory::register_directory(FileSystem& file_system, const std::string& path) {
   if (!check_mounts(file_system, path, "")) return;
-  const auto directory = file_system.open_directory(path);
-  if (directory) std::ignore = store_identity(file_system, **directory);
+  const std::uint16_t depth = find_mount_depth(file_system, path);
+  {
+    // The mount is expected from now on, even if it is read-only or full.
+    const std::scoped_lock lock(identity_mutex_);
+    const std::string root = normalize_path(path);
+    if (depth > 0 && !store_->get_directory_identities().contains(root) &&
+        !store_->save_directory_identity(file_system, make_identity(root, depth))) {
+      return;
+    }
+  }
+  std::ignore = open_destination(file_system, path, "", Subdirectories::kExisting);
 }
 
 TransferResult<void> ReceiveDirectory::check_mounts(FileSystem& file_system,
@@ -47,10 +50,10 @@ TransferResult<void> ReceiveDirectory::check_mounts(FileSystem& file_system,
         path + directory.substr(root.size()) + "/" + get_identity_name(identity);
     const Result<bool> has_identity = check_existence(file_system, identity_path);
     if (!has_identity) return tl::unexpected(to_receiver_error(has_identity.error()));
-    if (*has_identity) continue;
-    const std::string ancestor = find_existing_ancestor(file_system, identity_path);
-    // The depth of a dangling symbolic link is unknown.
-    if (file_system.get_mount_depth(ancestor).value_or(0) >= identity.mount_depth) continue;
+    if (*has_identity ||
+        find_mount_depth(file_system, get_parent_path(identity_path)) >= identity.mount_depth) {
+      continue;
+    }
     return tl::unexpected(TransferError{.reason = TransferFailure::kReceiverIoError,
                                         .detail = fmt::format("{} is missing", identity_path),
                                         .is_mount_missing = true});
@@ -69,8 +72,9 @@ TransferResult<DirectoryChain> ReceiveDirectory::open_destination(FileSystem& fi
       return DirectoryChain::open(file_system, path, creates_all ? "" : preferred_path);
     });
     if (!chain) return chain;
-    return (creates_all ? chain->create_subdirectories(name)
-                        : store_identities(file_system, *chain))
+    // A mount can vanish after `check_mounts`, so the open directories decide.
+    return (creates_all ? chain->create_subdirectories(name) : Result<void>())
+        .and_then([&] { return store_identities(file_system, *chain); })
         .and_then([&] { return std::move(chain); });
   };
   for (unsigned attempt_count = 1;; ++attempt_count) {
@@ -83,6 +87,13 @@ TransferResult<DirectoryChain> ReceiveDirectory::open_destination(FileSystem& fi
       return std::move(chain).map_error(to_receiver_error);
     }
   }
+}
+
+DirectoryIdentity ReceiveDirectory::make_identity(const std::string& path,
+                                                  std::uint16_t depth) const {
+  // With the depth in the id, a directory below a mount never has the identity of that mount.
+  const std::string key = fmt::format("{}\n{}\n{}", store_->get_record_directory(), path, depth);
+  return {path, XXH3_64bits(key.data(), key.size()), depth};
 }
 
 Result<void> ReceiveDirectory::store_identities(FileSystem& file_system,
@@ -100,7 +111,7 @@ Result<void> ReceiveDirectory::store_identities(FileSystem& file_system,
 }
 
 Result<void> ReceiveDirectory::store_identity(FileSystem& file_system, Directory& directory) {
-  const std::optional<std::uint16_t> depth = file_system.get_mount_depth(directory.get_path());
+  const std::optional<std::uint16_t> depth = directory.get_mount_depth();
   if (!depth) return {};
   const std::string path = normalize_path(directory.get_path());
   const std::scoped_lock lock(identity_mutex_);
@@ -113,9 +124,7 @@ Result<void> ReceiveDirectory::store_identity(FileSystem& file_system, Directory
   if (!*has_former && *depth < former.mount_depth) {
     return make_error(ErrorCode::kNotFound, fmt::format("{} was unmounted", path));
   }
-  // With the depth in the id, a directory below a mount never has the identity of that mount.
-  const std::string key = fmt::format("{}\n{}\n{}", store_->get_record_directory(), path, *depth);
-  const DirectoryIdentity identity{path, XXH3_64bits(key.data(), key.size()), *depth};
+  const DirectoryIdentity identity = make_identity(path, *depth);
   Result<void> result;
   if (*depth > 0) {
     result = directory.open_file(get_identity_name(identity), OpenMode::kWrite)

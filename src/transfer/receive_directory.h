@@ -26,7 +26,7 @@ class ReceiveDirectory {
  public:
   explicit ReceiveDirectory(std::shared_ptr<TransferStore> store) : store_(std::move(store)) {}
 
-  /// Stores the identity of `path`, if that exists, so that it is known before the first transfer.
+  /// Creates `path` and stores its identity, so that it is known before the first transfer.
   void register_directory(FileSystem& file_system, const std::string& path);
 
   /// Fails with TransferError::is_mount_missing if a mount along `relative_path` of the receive
@@ -36,8 +36,8 @@ class ReceiveDirectory {
 
   enum class Subdirectories : std::uint8_t { kExisting, kAll };
   /// Opens the receive directory `path`, which it creates if necessary, and below it the
-  /// directories of the transfer name `name`. Fails as `check_mounts` does. Only
-  /// Subdirectories::kExisting stores identities.
+  /// directories of the transfer name `name`. Stores their identities. Fails as `check_mounts`
+  /// does.
   TransferResult<DirectoryChain> open_destination(FileSystem& file_system, const std::string& path,
                                                   std::string_view name,
                                                   Subdirectories subdirectories);
@@ -49,6 +49,7 @@ class ReceiveDirectory {
   std::shared_ptr<Directory> share_directory(std::shared_ptr<Directory> directory);
 
  private:
+  [[nodiscard]] DirectoryIdentity make_identity(const std::string& path, std::uint16_t depth) const;
   Result<void> store_identities(FileSystem& file_system, const DirectoryChain& chain);
   Result<void> store_identity(FileSystem& file_system, Directory& directory);
 

@@ -1,5 +1,7 @@
 #include "transfer/receive_directory_scan.h"
 
+#include "transfer/file_operations.h"
+
 namespace roamlink {
 namespace {
 
@@ -17,7 +19,7 @@ void start_receive_directory_scan(TransferContext& context, const TransferTable&
   tasks.run_detached_task(
       [path, staging_paths =
                  context.receive_directory->list_staging_paths(path)](FileSystem& file_system) {
-        ScanResult result{.is_on_mount = file_system.get_mount_depth(path).value_or(0) > 0};
+        ScanResult result{.is_on_mount = find_mount_depth(file_system, path) > 0};
         for (const std::string& directory : staging_paths) {
           std::ranges::copy(list_intent_markers(file_system, directory),
                             std::back_inserter(result.marked_ids));

@@ -5,11 +5,23 @@ namespace {
 
 /// The callbacks of this many changes take about a millisecond.
 constexpr std::size_t kMaxBatchSize = 256;
+/// Each failure is followed by an event, which costs more than a callback.
+constexpr std::size_t kMaxBatchFailureCount = 128;
 
 }  // namespace
 
 void RecordBatcher::advance(TimePoint now) {
-  if (is_batch_due()) start_batch(kMaxBatchSize, now);
+  if (is_batch_due()) start_batch(get_batch_size(), now);
+}
+
+std::size_t RecordBatcher::get_batch_size() const {
+  std::size_t size = 0;
+  for (std::size_t failure_count = 0;
+       size < std::min(entries_.size(), kMaxBatchSize) && failure_count < kMaxBatchFailureCount;
+       ++size) {
+    failure_count += entries_[size].change.rows.failures.size();
+  }
+  return size;
 }
 
 void RecordBatcher::flush(TimePoint now) {

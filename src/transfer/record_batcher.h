@@ -41,6 +41,7 @@ class RecordBatcher {
     Preparation prepare;
   };
 
+  [[nodiscard]] std::size_t get_batch_size() const;
   void start_batch(std::size_t max_count, TimePoint now);
 
   TaskScope tasks_;

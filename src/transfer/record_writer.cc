@@ -8,7 +8,9 @@ Result<void> RecordWriter::save(FileSystem& file_system, const TransferRecord& r
   if (is_removed_) return {};
   id_ = record.id;
   StoreChange change{.rows = {.records = {{record, store_->get_uptime()}}}};
-  if (!is_stored()) change.priority = ChangePriority::kNewIncomingTransfer;
+  const bool is_cancellation =
+      record.phase == RecordPhase::kFailed && record.failure == TransferFailure::kCancelled;
+  if (!is_stored() && !is_cancellation) change.priority = ChangePriority::kNewIncomingTransfer;
   if (record.phase == RecordPhase::kFailed && stored_phase_ != RecordPhase::kFailed) {
     change.rows.failures.push_back({make_final_incoming_event(record)});
   }

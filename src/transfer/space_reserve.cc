@@ -24,22 +24,23 @@ std::size_t get_kept_part_count(ChangePriority priority) {
 
 }  // namespace
 
-void fill_space_reserve(FileSystem& file_system, const std::string& directory) {
+Result<void> fill_space_reserve(FileSystem& file_system, const std::string& directory) {
   for (std::size_t index = 0; index < kPartCount; ++index) {
     const std::string path = get_part_path(directory, index);
     if (file_system.get_info(path).value_or(FileInfo()).size == kPartSize) continue;
-    if (file_system.get_free_bytes(directory).value_or(0) < 2 * kPartSize) return;
     // Random bytes are neither compressed nor deduplicated. A start replaces what a power loss
     // takes, so no sync is needed.
     Bytes content(kPartSize);
     SeededRandom(index).fill_bytes(content);
-    if (!file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
-          return file->write(0, content);
-        })) {
+    Result<void> written = file_system.open_file(path, OpenMode::kWrite).and_then([&](auto file) {
+      return file->write(0, content);
+    });
+    if (!written) {
       std::ignore = file_system.remove_file(path);
-      return;
+      return written;
     }
   }
+  return {};
 }
 
 bool release_reserved_space(FileSystem& file_system, const std::string& directory,

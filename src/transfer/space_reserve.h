@@ -10,8 +10,8 @@
 
 namespace roamlink {
 
-/// Creates the missing files of the reserve in `directory`, as far as there is space.
-void fill_space_reserve(FileSystem& file_system, const std::string& directory);
+/// Creates the missing files of the reserve in `directory`, and fails at the first that it cannot.
+Result<void> fill_space_reserve(FileSystem& file_system, const std::string& directory);
 
 /// Deletes one file of the reserve. Returns false if a change of `priority` may take no more.
 [[nodiscard]] bool release_reserved_space(FileSystem& file_system, const std::string& directory,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "transfer/file_names.h"
+
 namespace roamlink {
 namespace {
 
@@ -89,10 +91,15 @@ Result<void> SqliteConnection::check_code(int code) {
   std::optional<Error> error = vfs_.take_error();
   if (code == SQLITE_OK) return {};
   if (error) return tl::unexpected(std::move(*error));
-  // The statements are valid, so any other error than these means that the file is not.
-  const bool is_damaged = code != SQLITE_NOMEM && code != SQLITE_CANTOPEN && code != SQLITE_IOERR;
+  // A damaged header can also claim a read-only file, a full one or another format, and a
+  // damaged schema can lack a table or a column.
+  const std::string_view message = sqlite3_errmsg(connection_.get());
+  const bool is_damaged =
+      code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_TOOBIG ||
+      code == SQLITE_READONLY || code == SQLITE_FULL || message == "unsupported file format" ||
+      message.starts_with("no such table") || message.starts_with("no such column");
   return make_error(is_damaged ? ErrorCode::kCorruptData : ErrorCode::kIo,
-                    fmt::format("{}: {}", path_, sqlite3_errstr(code)));
+                    fmt::format("{}: {}", path_, escape_transfer_name(message)));
 }
 
 }  // namespace roamlink

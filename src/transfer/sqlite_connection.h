@@ -17,7 +17,7 @@ using SqlValue = std::variant<std::int64_t, std::string>;
 /// The only connection to an SQLite database on a FileSystem. All methods block; the destructor
 /// performs no I/O. Not thread-safe.
 ///
-/// An error is that of the FileSystem, or has the code kCorruptData if the database is damaged.
+/// An error is that of the FileSystem, kCorruptData if the database is damaged, or else kIo.
 class SqliteConnection {
  public:
   using RowCallback = std::function<void(std::vector<SqlValue>)>;

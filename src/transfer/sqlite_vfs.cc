@@ -13,6 +13,10 @@ namespace {
 
 constexpr int kSectorSize = 512;
 constexpr sqlite3_int64 kLogHeaderSize = 32;
+/// The bytes on which SQLite's clients take a shared lock. An exclusive one would need a writable
+/// descriptor.
+constexpr std::uint64_t kSharedLockOffset = 0x40000002;
+constexpr std::uint64_t kSharedLockSize = 510;
 /// Leaves room for the suffixes of the database's files.
 constexpr int kMaxPathSize = kMaxSourcePathSize + 64;
 
@@ -59,6 +63,7 @@ struct SqliteVfs::Callbacks {
     OpenFile& file = get_open_file(handle);
     const MutableByteView output(static_cast<std::uint8_t*>(buffer), size);
     const Result<std::size_t> read_size = file.file->read(offset, output);
+    file.vfs->has_failed_read_ |= !read_size;
     if (read_size.value_or(output.size()) == output.size()) {
       return to_code(*file.vfs, read_size, SQLITE_IOERR_READ);
     }
@@ -77,13 +82,8 @@ struct SqliteVfs::Callbacks {
                    SQLITE_IOERR_WRITE);
   }
 
-  static int truncate_file(sqlite3_file* handle, sqlite3_int64 size) {
-    OpenFile& file = get_open_file(handle);
-    return to_code(*file.vfs, open_for_writing(file).and_then([&] {
-      return file.writable_file->truncate(size);
-    }),
-                   SQLITE_IOERR_TRUNCATE);
-  }
+  /// A checkpoint would cut off the space that the database has preallocated.
+  static int keep_file_size(sqlite3_file* /*handle*/, sqlite3_int64 /*size*/) { return SQLITE_OK; }
 
   static int sync_file(sqlite3_file* handle, int /*flags*/) {
     OpenFile& file = get_open_file(handle);
@@ -108,7 +108,7 @@ struct SqliteVfs::Callbacks {
         .xClose = close_file,
         .xRead = read_file,
         .xWrite = write_file,
-        .xTruncate = truncate_file,
+        .xTruncate = keep_file_size,
         .xSync = sync_file,
         .xFileSize = get_file_size,
         .xLock = kIgnoreLock,
@@ -124,6 +124,10 @@ struct SqliteVfs::Callbacks {
     if (!opened && opened.error().code == ErrorCode::kNotFound)
       opened = owner.file_system_.open_file(path, OpenMode::kWrite);
     if (!opened) return to_code(owner, opened, SQLITE_CANTOPEN);
+    if ((flags & SQLITE_OPEN_MAIN_DB) != 0) {
+      const Result<void> locked = (*opened)->lock_shared(kSharedLockOffset, kSharedLockSize);
+      if (!locked) return to_code(owner, locked, SQLITE_CANTOPEN);
+    }
     file.pMethods = &kMethods;
     file.vfs = &owner;
     file.path = path;

@@ -9,8 +9,10 @@
 
 namespace roamlink {
 
-/// A registered SQLite VFS that performs all I/O through a FileSystem. It takes no locks, has no
-/// shared memory and syncs no directory. Not thread-safe.
+/// A registered SQLite VFS that performs all I/O through a FileSystem. It has no shared memory and
+/// syncs no directory. It holds SQLite's shared lock on an open database, so that another client
+/// never takes itself for the last one, which would write a checkpoint and delete the log.
+/// Not thread-safe.
 class SqliteVfs {
  public:
   /// `file_system` must outlive all I/O. Closing a database performs none.
@@ -25,6 +27,7 @@ class SqliteVfs {
   /// Returns whether the latest write was more than the header of the write-ahead log, and the
   /// sync that followed it failed.
   [[nodiscard]] bool has_unsynced_frames() const { return has_unsynced_frames_; }
+  [[nodiscard]] bool has_failed_read() const { return has_failed_read_; }
 
  private:
   struct Callbacks;
@@ -34,6 +37,7 @@ class SqliteVfs {
   sqlite3_vfs vfs_{};
   std::optional<Error> error_;
   bool has_unsynced_frames_ = false;
+  bool has_failed_read_ = false;
 };
 
 }  // namespace roamlink

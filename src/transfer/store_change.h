@@ -32,11 +32,16 @@ struct DirectoryIdentity {
   std::uint16_t mount_depth = 0;  ///< See FileSystem::get_mount_depth.
 };
 
+struct StoredCommit {
+  std::uint64_t number = 0;  ///< Counts the commits of the device.
+};
+
 struct StoreRows {
   std::vector<StoredTransferRecord> records;
   std::vector<StoredFailure> failures;
   std::vector<DirectoryIdentity> directories;
   std::vector<StoredUptime> uptimes;  ///< At most one.
+  std::vector<StoredCommit> commits;  ///< At most one, the latest. Only a DatabaseFile writes it.
 };
 
 /// How much of the SpaceReserve a change may consume.

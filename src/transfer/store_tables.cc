@@ -6,7 +6,7 @@
 #include <bit>
 #include <limits>
 
-#include "transfer/content_hasher.h"
+#include "transfer/file_operations.h"
 
 namespace roamlink {
 namespace {
@@ -93,12 +93,25 @@ struct Table<StoredUptime> {
   }
 };
 
+template <>
+struct Table<StoredCommit> {
+  static constexpr std::string_view kName = "latest_commit";
+  static constexpr std::string_view kKey = "id";
+
+  static void visit_columns(auto& row, auto visit) {
+    std::uint64_t id = 0;
+    visit("id", id);
+    visit("number", row.number);
+  }
+};
+
 /// Calls `function` with each vector of `rows`, until it fails.
 Result<void> visit_tables(auto& rows, auto function) {
   return function(rows.records)
       .and_then([&] { return function(rows.failures); })
       .and_then([&] { return function(rows.directories); })
-      .and_then([&] { return function(rows.uptimes); });
+      .and_then([&] { return function(rows.uptimes); })
+      .and_then([&] { return function(rows.commits); });
 }
 
 template <typename Field>
@@ -154,6 +167,17 @@ SqlValue compute_checksum(std::span<const SqlValue> values) {
   return static_cast<std::int64_t>(ByteReader(hash).read<std::uint64_t>());
 }
 
+/// The last value is the checksum.
+template <typename Row>
+std::vector<SqlValue> encode_row(const Row& row) {
+  std::vector<SqlValue> values;
+  Table<Row>::visit_columns(row, [&](std::string_view /*name*/, const auto& field) {
+    values.push_back(to_value(field));
+  });
+  values.push_back(compute_checksum(values));
+  return values;
+}
+
 /// Returns the result of `format_column(name, value)` for each column, separated by commas.
 template <typename Row>
 std::string join_columns(auto format_column) {
@@ -167,16 +191,12 @@ std::string join_columns(auto format_column) {
 
 template <typename Row>
 Result<void> write_rows(SqliteConnection& connection, const std::vector<Row>& rows) {
-  static const std::string sql =
-      fmt::format("REPLACE INTO {} VALUES ({})", Table<Row>::kName,
-                  join_columns<Row>([](auto&&...) { return std::string("?"); }));
+  // Never destroyed, because an Endpoint may still run or close during `exit`.
+  static const std::string& sql =
+      *new std::string(fmt::format("REPLACE INTO {} VALUES ({})", Table<Row>::kName,
+                                   join_columns<Row>([](auto&&...) { return std::string("?"); })));
   for (const Row& row : rows) {
-    std::vector<SqlValue> values;
-    Table<Row>::visit_columns(row, [&](std::string_view /*name*/, const auto& field) {
-      values.push_back(to_value(field));
-    });
-    values.push_back(compute_checksum(values));
-    if (auto written = connection.execute(sql, values); !written) return written;
+    if (auto written = connection.execute(sql, encode_row(row)); !written) return written;
   }
   return {};
 }
@@ -185,8 +205,9 @@ Result<void> write_rows(SqliteConnection& connection, const std::vector<Row>& ro
 template <typename Row>
 Result<void> select_rows(SqliteConnection& connection, std::string_view clauses,
                          std::span<const SqlValue> parameters, std::vector<Row>& rows) {
-  static const std::string columns =
-      join_columns<Row>([](std::string_view name, auto&&) { return std::string(name); });
+  // Never destroyed, as in `write_rows`.
+  static const std::string& columns = *new std::string(
+      join_columns<Row>([](std::string_view name, auto&&) { return std::string(name); }));
   std::size_t damaged_count = 0;
   const auto add_row = [&](std::vector<SqlValue> values) {
     bool is_intact = values.back() == compute_checksum(std::span(values).first(values.size() - 1));
@@ -215,6 +236,8 @@ template <typename Row>
 Result<void> salvage_table(SqliteConnection& connection, std::vector<Row>& rows) {
   Result<void> result = select_rows(connection, "", {}, rows);
   if (result) return result;
+  // Without its schema, no range of the table is readable.
+  if (has_error(select_rows(connection, "LIMIT 0", {}, rows), ErrorCode::kCorruptData)) return {};
   constexpr std::uint64_t kRangeSize = std::uint64_t{1} << (64 - kSalvageRangeBits);
   for (std::uint64_t index = 0; index < (1U << kSalvageRangeBits); ++index) {
     const std::array range{to_value(index * kRangeSize), to_value((index + 1) * kRangeSize - 1)};
@@ -236,10 +259,17 @@ Result<void> create_tables(SqliteConnection& connection) {
     const std::string columns = join_columns<Row>([](std::string_view name, const SqlValue& value) {
       return fmt::format("{} {}", name, value.index() == 0 ? "INTEGER" : "BLOB");
     });
-    return connection.execute_script(fmt::format("CREATE TABLE {} ({}, PRIMARY KEY ({})){}",
-                                                 Table<Row>::kName, columns, Table<Row>::kKey,
-                                                 Table<Row>::kKey == "id" ? "" : " WITHOUT ROWID"));
+    return connection.execute_script(
+        fmt::format("CREATE TABLE IF NOT EXISTS {} ({}, PRIMARY KEY ({})){}", Table<Row>::kName,
+                    columns, Table<Row>::kKey, Table<Row>::kKey == "id" ? "" : " WITHOUT ROWID"));
   });
+}
+
+Result<bool> has_commit_table(SqliteConnection& connection) {
+  return connection
+      .query_value(fmt::format("SELECT count(*) FROM sqlite_master WHERE name = '{}'",
+                               Table<StoredCommit>::kName))
+      .map([](const SqlValue& count) { return count != SqlValue(0); });
 }
 
 Result<void> apply_change(SqliteConnection& connection, const StoreChange& change) {
@@ -264,8 +294,11 @@ Result<StoreRows> read_rows(SqliteConnection& connection) {
         if (verdict != SqlValue("ok")) {
           return make_error(ErrorCode::kCorruptData, "SQLite's quick_check fails");
         }
-        return visit_tables(tables,
-                            [&](auto& rows) { return select_rows(connection, "", {}, rows); });
+        return visit_tables(tables, [&]<typename Row>(std::vector<Row>& rows) {
+          const bool is_absent =
+              std::is_same_v<Row, StoredCommit> && has_commit_table(connection) == false;
+          return is_absent ? Result<void>() : select_rows(connection, "", {}, rows);
+        });
       })
       .map([&] { return std::move(tables); });
 }
@@ -277,6 +310,15 @@ Result<StoreRows> salvage_rows(SqliteConnection& connection) {
   return visit_tables(tables, [&](auto& rows) { return salvage_table(connection, rows); }).map([&] {
     return std::move(tables);
   });
+}
+
+std::uint64_t compute_rows_checksum(const StoreRows& rows) {
+  std::uint64_t sum = 0;
+  std::ignore = visit_tables(rows, [&](const auto& table) {
+    for (const auto& row : table) sum += std::get<std::int64_t>(encode_row(row).back());
+    return Result<void>();
+  });
+  return sum;
 }
 
 }  // namespace roamlink

@@ -16,9 +16,11 @@ PrefixDigest get_spooled_digest(const TransferRecord& record) {
 
 }  // namespace
 
-StreamInput::StreamInput(TransferStorage& storage, const TransferRecord& record)
+StreamInput::StreamInput(TransferStorage& storage, std::shared_ptr<TransferStore> store,
+                         const TransferRecord& record)
     : tasks_(storage, record.id),
-      writer_(std::make_shared<SpoolWriter>(record.path)),
+      store_(std::move(store)),
+      writer_(std::make_shared<SpoolWriter>(store_, record.path)),
       written_size_(record.size),
       state_(record.is_size_final ? State::kFinished : State::kOpen) {}
 
@@ -47,7 +49,7 @@ void StreamInput::append_pending_bytes(const TransferRecord& record, AppendCallb
           const TransferResult<PrefixDigest>& result, TimePoint time) {
         is_appending_ = false;
         if (!result) {
-          writer_ = std::make_shared<SpoolWriter>(path);
+          writer_ = std::make_shared<SpoolWriter>(store_, path);
           pending_ = {};
           written_size_ = stored_size;
           state_ = State::kRewound;
@@ -57,14 +59,12 @@ void StreamInput::append_pending_bytes(const TransferRecord& record, AppendCallb
       now);
 }
 
-RecordBatcher::Preparation StreamInput::make_final_append(
-    const TransferRecord& record, std::shared_ptr<TransferStore> store) const {
+RecordBatcher::Preparation StreamInput::make_final_append(const TransferRecord& record) const {
   const bool is_finished = state_ == State::kFinished;
   if (written_size_ == record.size && is_finished == record.is_size_final) return nullptr;
-  return [store = std::move(store), writer = writer_, pending = pending_, size = written_size_,
-          is_appending = is_appending_, is_finished](FileSystem& file_system, StoreChange& change) {
+  return [writer = writer_, pending = pending_, size = written_size_, is_appending = is_appending_,
+          is_finished](FileSystem& file_system, StoreChange& change) {
     TransferRecord& changed = change.rows.records.front().record;
-    std::ignore = store->prepare_directory(file_system, store->get_record_directory());
     const std::uint64_t offset = size - pending.size();
     PrefixDigest stored = get_spooled_digest(changed);
     if (is_appending && writer->get_digest().size == offset) stored = writer->get_digest();

@@ -20,7 +20,8 @@ class StreamInput {
   /// Gets the digest of all spooled bytes.
   using AppendCallback = std::function<void(const TransferResult<PrefixDigest>&, TimePoint)>;
 
-  StreamInput(TransferStorage& storage, const TransferRecord& record);
+  StreamInput(TransferStorage& storage, std::shared_ptr<TransferStore> store,
+              const TransferRecord& record);
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_written_size() const { return written_size_; }
@@ -35,11 +36,11 @@ class StreamInput {
   void append_pending_bytes(const TransferRecord& record, AppendCallback callback, TimePoint now);
   /// Returns a function that spools all written bytes and adds them to the record of its change,
   /// or null if `record` has them.
-  [[nodiscard]] RecordBatcher::Preparation make_final_append(
-      const TransferRecord& record, std::shared_ptr<TransferStore> store) const;
+  [[nodiscard]] RecordBatcher::Preparation make_final_append(const TransferRecord& record) const;
 
  private:
   TaskScope tasks_;
+  std::shared_ptr<TransferStore> store_;
   std::shared_ptr<SpoolWriter> writer_;  ///< Used only by tasks.
   Bytes pending_;
   std::uint64_t written_size_;

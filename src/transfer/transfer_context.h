@@ -14,6 +14,7 @@
 #include "transfer/partial_file_remover.h"
 #include "transfer/receive_directory.h"
 #include "transfer/record_batcher.h"
+#include "transfer/sender_admission.h"
 #include "transfer/transfer_event_queue.h"
 #include "wire/transfer_messages.h"
 
@@ -69,7 +70,7 @@ struct TransferContext {
   std::shared_ptr<ReceiveDirectory> receive_directory = std::make_shared<ReceiveDirectory>(store);
   PartialFileRemover partial_file_remover{storage};
   SyncToken sync_token = std::make_shared<std::monostate>();
-  /// While the database cannot be loaded, any transfer may be stored there.
+  /// While a stored record cannot be loaded, it may be that of any unknown transfer.
   std::optional<Error> load_error;
   bool is_load_failure_persistent = false;
   std::map<TransferId, Error> save_errors;  ///< Of the transfers whose last save failed.
@@ -86,6 +87,7 @@ struct TransferContext {
 
   TransferEventQueue events;
   absl::btree_set<DeviceId> ready_peers;  ///< Need `advance`.
+  SenderAdmission admission{ready_peers};
   std::deque<TransferId> ended_transfers;
   std::map<DeviceId, SenderUsage> sender_usage;
   std::vector<PendingAbort> aborts;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
+#include "transfer/file_names.h"
 #include "transfer/file_operations.h"
 #include "transfer/space_reserve.h"
 #include "transfer/store_tables.h"
@@ -12,233 +12,287 @@
 namespace roamlink {
 namespace {
 
-/// Each changed row adds a page to the write-ahead log, and a damaged page loses its rows.
-constexpr int kPageSize = 1024;
-/// A checkpoint of this many pages fits the part of the space reserve that only updates may take.
-constexpr int kCheckpointPageCount = 512;
-constexpr std::size_t kCopyBufferSize = 1 << 20;
-constexpr const char* kLogSuffix = "-wal";
+using LoadResult = Result<DatabaseFile::Content>;
 
-template <typename Value>
-bool has_error(const Result<Value>& result, ErrorCode code) {
-  return !result && result.error().code == code;
+constexpr const char* kDamagedSuffix = ".damaged";
+
+bool is_intact(const LoadResult& file) { return file && !file->damage; }
+
+std::uint64_t get_commit_number(const LoadResult& file) {
+  return !file || file->rows.commits.empty() ? 0 : file->rows.commits.front().number;
 }
 
-Result<void> sync_file(FileSystem& file_system, const std::string& path) {
-  return file_system.open_file(path, OpenMode::kRead).and_then([](const auto& file) {
-    return file->sync();
+Duration find_latest_uptime(const StoreRows& rows) {
+  Duration latest = rows.uptimes.empty() ? Duration() : rows.uptimes.front().uptime;
+  for (const auto& stored : rows.records) latest = std::max(latest, stored.save_uptime);
+  return latest;
+}
+
+/// Marks the copy as damaged if a damaged primary has later changes by release 0.4.0, which
+/// updates neither the copy nor the commit number.
+void invalidate_outdated_copy(const LoadResult& primary, LoadResult& copy) {
+  if (!primary || !primary->damage || !copy ||
+      find_latest_uptime(primary->rows) <= find_latest_uptime(copy->rows)) {
+    return;
+  }
+  if (primary->rows.commits.empty()) {
+    // The primary may instead be ahead by one unconfirmed commit, so the rows of both count.
+    copy->rows.commits.clear();
+  } else if (get_commit_number(primary) == get_commit_number(copy)) {
+    // Its rows would revive the transfers that have ended since.
+    copy->rows = {};
+  } else {
+    return;
+  }
+  copy->damage = Error{ErrorCode::kCorruptData, "it is outdated"};
+}
+
+/// Returns the intact file that has every confirmed commit, or null.
+LoadResult* select_source(LoadResult& primary, LoadResult& copy) {
+  // Release 0.4.0 ignores the copy and the commit number, so the primary wins without a number.
+  if (is_intact(primary) &&
+      (primary->rows.commits.empty() || get_commit_number(primary) >= get_commit_number(copy))) {
+    return &primary;
+  }
+  // The copy follows the primary, so a crash can leave it behind by one unconfirmed commit.
+  const bool is_current = get_commit_number(copy) + 1 >= get_commit_number(primary);
+  return is_intact(copy) && is_current ? &copy : nullptr;
+}
+
+std::string describe_defect(const LoadResult& file) {
+  if (!file) return file.error().message;
+  return file->damage ? file->damage->message : "it lacks the latest commits";
+}
+
+/// A sender's record and a confirmed one promise the peer nothing more than their predecessors.
+bool has_unconfirmed_incoming(const StoreRows& rows) {
+  return std::ranges::any_of(rows.records, [](const StoredTransferRecord& stored) {
+    return stored.record.direction == TransferDirection::kIncoming &&
+           stored.record.phase != RecordPhase::kConfirmed;
   });
-}
-
-Result<std::pair<std::uint64_t, std::uint64_t>> read_file_id(FileSystem& file_system,
-                                                             const std::string& path) {
-  return file_system.get_info(path).map(
-      [](const FileInfo& info) { return std::pair(info.device, info.inode); });
-}
-
-Result<void> copy_file(FileSystem& file_system, const std::string& source,
-                       const std::string& target) {
-  return file_system.open_file(source, OpenMode::kRead).and_then([&](const auto& file) {
-    Bytes buffer(kCopyBufferSize);
-    Result<void> result = remove_existing_file(file_system, target);
-    for (std::uint64_t offset = 0; result && !buffer.empty(); offset += buffer.size()) {
-      result = file->read(offset, buffer).and_then([&](std::size_t size) {
-        buffer.resize(size);
-        return write_durably(file_system, target, offset, buffer);
-      });
-    }
-    return result;
-  });
-}
-
-/// Writes a complete database that needs no journal.
-Result<void> write_database(FileSystem& file_system, const std::string& path, StoreRows rows) {
-  auto opened = remove_existing_file(file_system, path).and_then([&] {
-    return SqliteConnection::open(file_system, path);
-  });
-  if (!opened) return tl::unexpected(opened.error());
-  SqliteConnection& connection = **opened;
-  return connection
-      .execute_script(fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = OFF; "
-                                  "PRAGMA synchronous = OFF; BEGIN; PRAGMA user_version = {}",
-                                  kPageSize, kStoreSchemaVersion))
-      .and_then([&] { return create_tables(connection); })
-      .and_then([&] { return apply_change(connection, {std::move(rows)}); })
-      .and_then([&] { return connection.execute("COMMIT"); })
-      .and_then([&] { return connection.execute("PRAGMA journal_mode = WAL"); })
-      .and_then([&] { return sync_file(file_system, path); });
 }
 
 }  // namespace
 
 TransferDatabase::TransferDatabase(std::string directory)
-    : directory_(std::move(directory)), path_(directory_ + "/transfers.db") {}
-
-TransferDatabase::~TransferDatabase() = default;
+    : directory_(std::move(directory)),
+      primary_(directory_ + "/transfers.db"),
+      copy_(directory_ + "/transfers.db.copy") {}
 
 Result<StoreRows> TransferDatabase::load_rows(FileSystem& file_system) {
-  connection_.reset();
-  const Result<bool> exists = check_existence(file_system, path_);
-  if (!exists.value_or(false)) return exists.map([](bool /*exists*/) { return StoreRows(); });
-  const auto open_and_read = [&] {
-    return open_connection(file_system).and_then([&] { return read_rows(*connection_); });
-  };
-  Result<StoreRows> rows = open_and_read();
-  if (has_error(rows, ErrorCode::kCorruptData)) {
-    rows = rebuild_database(file_system, rows.error()).and_then(open_and_read);
+  if (is_loaded_) return image_.list_rows();
+  if (auto read = read_files(file_system); !read) return tl::unexpected(read.error());
+  StoreRows rows = image_.list_rows();
+  if (exists()) {
+    const Result<void> synced = make_durable(file_system);
+    if (!synced && has_unconfirmed_incoming(rows)) return tl::unexpected(synced.error());
+    write_checkpoints(file_system);
+    restore_copy(file_system);
   }
-  if (!rows) return rows;
-  // A killed process may have left its last commit in the page cache only. A sender's record and a
-  // confirmed one promise the peer nothing more than their predecessors.
-  const Result<void> synced = sync_file(file_system, path_ + kLogSuffix).and_then([&] {
-    return file_system.sync_directory(directory_);
-  });
-  const bool needs_sync =
-      std::ranges::any_of(rows->records, [](const StoredTransferRecord& stored) {
-        return stored.record.direction == TransferDirection::kIncoming &&
-               stored.record.phase != RecordPhase::kConfirmed;
-      });
-  if (synced) return rows;
-  connection_.reset();  // The next commit repeats the sync of the directory.
-  return needs_sync ? tl::unexpected(synced.error()) : std::move(rows);
+  is_loaded_ = true;
+  return rows;
 }
 
-Result<void> TransferDatabase::open_connection(FileSystem& file_system) {
-  connection_.reset();
-  auto opened = SqliteConnection::open(file_system, path_);
-  if (!opened) return tl::unexpected(opened.error());
-  SqliteConnection& connection = **opened;
-  return connection.query_value("PRAGMA user_version")
-      .and_then([&](const SqlValue& version) -> Result<void> {
-        if (version == SqlValue(kStoreSchemaVersion)) return {};
-        if (version < SqlValue(kStoreSchemaVersion)) {
-          return make_error(ErrorCode::kCorruptData, "it has no schema version");
-        }
-        return make_error(ErrorCode::kUnsupportedVersion,
-                          fmt::format("{} has schema version {}, which needs a newer release",
-                                      path_, std::get<std::int64_t>(version)));
-      })
-      .and_then([&] {
-        return connection.execute_script(fmt::format(
-            "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = {}", kCheckpointPageCount));
-      })
-      .and_then([&] { return read_file_id(file_system, path_); })
-      .map([&](auto file_id) {
-        file_id_ = file_id;
-        log_file_id_ = read_file_id(file_system, path_ + kLogSuffix).value_or(FileId());
-        connection_ = std::move(*opened);
-      });
+Result<void> TransferDatabase::make_durable(FileSystem& file_system) {
+  if (primary_.is_open()) return primary_.sync_log(file_system);
+  const Result<void> restored = restore_primary(file_system);
+  return restored || !copy_.is_open() ? restored : copy_.sync_log(file_system);
 }
 
-Result<void> TransferDatabase::create_database(FileSystem& file_system, StoreRows rows) {
-  const std::string new_path = path_ + ".new";
-  return write_database(file_system, new_path, std::move(rows))
-      .and_then([&] { return remove_if_present(file_system, path_ + kLogSuffix); })
-      .and_then([&](bool had_log) {
-        return had_log ? file_system.sync_directory(directory_) : Result<void>();
-      })
-      .and_then([&] { return file_system.replace_file(new_path, path_); })
-      .or_else([&](const Error& /*error*/) { std::ignore = file_system.remove_file(new_path); });
-}
-
-Result<void> TransferDatabase::rebuild_database(FileSystem& file_system, const Error& cause) {
-  Result<void> result = try_rebuild(file_system, cause);
-  while (has_error(result, ErrorCode::kLimitExceeded) &&
-         release_reserved_space(file_system, directory_, ChangePriority::kUpdate)) {
-    result = try_rebuild(file_system, cause);
+Result<void> TransferDatabase::read_files(FileSystem& file_system) {
+  LoadResult primary = primary_.load_content(file_system);
+  LoadResult copy = copy_.load_content(file_system);
+  invalidate_outdated_copy(primary, copy);
+  LoadResult* const source = select_source(primary, copy);
+  for (const LoadResult* file : {&primary, &copy}) {
+    if (*file || has_error(*file, ErrorCode::kNotFound)) continue;
+    if (source == nullptr || has_error(*file, ErrorCode::kUnsupportedVersion)) {
+      return tl::unexpected(file->error());
+    }
   }
+  image_ = {};
+  if (!primary && !copy) return {};
+  location_ = find_location(file_system);
+  commit_number_ = std::max(get_commit_number(primary), get_commit_number(copy));
+  const bool are_equal = is_intact(primary) && is_intact(copy) &&
+                         compute_rows_checksum(primary->rows) == compute_rows_checksum(copy->rows);
+  if (source != &primary) primary_.close();
+  if (source != &copy && !are_equal) copy_.close();
+  if (source != nullptr) {
+    if (source == &copy) {
+      report_repair(primary_, describe_defect(primary));
+    } else if (!is_intact(copy) && !has_error(copy, ErrorCode::kNotFound)) {
+      report_repair(copy_, describe_defect(copy));
+    }
+    image_.apply_change({std::move((*source)->rows)});
+    return {};
+  }
+  std::array files{&copy, &primary};
+  if (get_commit_number(copy) > get_commit_number(primary)) std::ranges::reverse(files);
+  for (LoadResult* file : files) {
+    if (*file) image_.apply_change({std::move((*file)->rows)});
+  }
+  keeps_damaged_primary_ = primary.has_value();
+  damage_report_ = fmt::format(
+      "the transfer database was damaged ({}) and had no intact copy; {} transfers were recovered, "
+      "and any others are forgotten, so sending their files again can make second copies; if there "
+      "is space, the damaged file is kept as {}{}",
+      describe_defect(primary), image_.get_record_count(), primary_.get_path(), kDamagedSuffix);
+  return {};
+}
+
+void TransferDatabase::report_repair(const DatabaseFile& file, std::string_view cause) {
+  damage_report_ = fmt::format("{} is damaged ({}), and is written again; no transfer is lost",
+                               file.get_path(), cause);
+}
+
+TransferDatabase::Location TransferDatabase::find_location(FileSystem& file_system) const {
+  const FileInfo parent = file_system.open_directory(get_parent_path(directory_))
+                              .and_then([](const auto& opened) { return opened->get_info("."); })
+                              .value_or(FileInfo());
+  return {find_mount_depth(file_system, directory_), {parent.device, parent.inode}};
+}
+
+Result<void> TransferDatabase::check_files(FileSystem& file_system) {
+  if (!is_loaded_) {
+    if (auto rows = load_rows(file_system); !rows) return tl::unexpected(rows.error());
+  }
+  std::vector<DatabaseFile*> changed_files;
+  for (DatabaseFile* file : {&primary_, &copy_}) {
+    if (file->is_open() && file->has_external_change(file_system)) changed_files.push_back(file);
+  }
+  if (primary_.is_open() && changed_files.empty()) return {};
+  if (!location_) {
+    if (!file_system.get_info(primary_.get_path())) return {};
+    return make_error(ErrorCode::kIo, primary_.get_path() + " appeared after the Endpoint's start");
+  }
+  // A disk that returns can have another device number, but has the files.
+  const Location location = find_location(file_system);
+  if (location.mount_depth != location_->mount_depth ||
+      (location.parent_id != location_->parent_id && !file_system.get_info(primary_.get_path()))) {
+    return make_error(
+        ErrorCode::kIo,
+        fmt::format("{} was unmounted, covered by a mount, moved or deleted", directory_));
+  }
+  location_ = location;
+  for (DatabaseFile* file : changed_files) {
+    file->close();
+    report_repair(*file, "another program has changed or deleted it or its log");
+  }
+  return {};
+}
+
+Result<void> TransferDatabase::write_file(FileSystem& file_system, DatabaseFile& file,
+                                          ChangePriority priority) {
+  Result<void> result;
+  do {
+    StoreRows rows = image_.list_rows();
+    rows.commits = {{commit_number_}};
+    result = file.write_content(file_system, std::move(rows));
+  } while (has_error(result, ErrorCode::kLimitExceeded) &&
+           (release_reserved_space(file_system, directory_, priority) ||
+            (priority == ChangePriority::kUpdate &&
+             file_system.remove_file(primary_.get_path() + kDamagedSuffix))));
   return result;
 }
 
-Result<void> TransferDatabase::try_rebuild(FileSystem& file_system, const Error& cause) {
-  connection_.reset();
-  const std::string copy_path = path_ + ".damaged";
-  Result<StoreRows> rows = SqliteConnection::open(file_system, path_).and_then([](auto connection) {
-    // After the checkpoint, a crash that follows the deletion of the log loses nothing.
-    return salvage_rows(*connection).and_then([&](StoreRows salvaged) -> Result<StoreRows> {
-      const Result<void> written = connection->write_checkpoint();
-      if (written || has_error(written, ErrorCode::kCorruptData)) return salvaged;
-      return tl::unexpected(written.error());
-    });
-  });
-  if (has_error(rows, ErrorCode::kCorruptData)) rows = StoreRows();
-  if (!rows) return tl::unexpected(rows.error());
-  std::set<TransferId> ids;
-  for (const StoredTransferRecord& stored : rows->records) ids.insert(stored.record.id);
-  return copy_file(file_system, path_, copy_path)
-      .and_then([&] { return create_database(file_system, std::move(*rows)); })
-      .map([&] {
-        damage_report_ = fmt::format(
-            "the transfer database was damaged ({}); {} transfers were recovered, and any others "
-            "are forgotten, so sending their files again can make second copies; the damaged file "
-            "is kept as {}",
-            cause.message, ids.size(), copy_path);
-      });
+Result<void> TransferDatabase::restore_primary(FileSystem& file_system) {
+  if (primary_.is_open()) return {};
+  const std::string& path = primary_.get_path();
+  Result<void> result;
+  if (exists() && !copy_.is_open() && check_existence(file_system, path).value_or(true)) {
+    result = write_file(file_system, copy_, ChangePriority::kUpdate);
+  }
+  if (!location_) location_ = find_location(file_system);
+  if (result && std::exchange(keeps_damaged_primary_, false)) {
+    std::ignore = file_system.replace_file(path, path + kDamagedSuffix);
+  }
+  return result.and_then(
+      [&] { return write_file(file_system, primary_, ChangePriority::kUpdate); });
+}
+
+void TransferDatabase::restore_copy(FileSystem& file_system) {
+  if (copy_.is_open() || !primary_.is_open() || !has_space_for_copy_) return;
+  const Result<void> written = write_file(file_system, copy_, ChangePriority::kNewIncomingTransfer);
+  if (!written) discard_copy(file_system, written.error());
+}
+
+void TransferDatabase::discard_copy(FileSystem& file_system, const Error& cause) {
+  has_space_for_copy_ = cause.code != ErrorCode::kLimitExceeded;
+  std::ignore = copy_.remove_files(file_system);
 }
 
 CommitResult TransferDatabase::commit_changes(FileSystem& file_system,
                                               std::span<const StoreChange* const> changes) {
   const ChangePriority priority = std::ranges::min(changes, {}, &StoreChange::priority)->priority;
-  CommitResult result = try_commit(file_system, changes);
-  bool may_be_committed = false;
-  const auto repeat_commit = [&] {
-    may_be_committed |= result.error().may_be_committed;
-    result = try_commit(file_system, changes);
-    if (!result) result.error().may_be_committed |= may_be_committed;
+  // The last half of the reserve is only for the primary, which gets the copy's space before it.
+  const auto release_shared_space = [&] {
+    return release_reserved_space(file_system, directory_,
+                                  std::min(priority, ChangePriority::kNewOutgoingTransfer));
   };
-  if (!result && result.error().error.code == ErrorCode::kCorruptData &&
-      rebuild_database(file_system, result.error().error)) {
-    repeat_commit();
-  }
-  // The log's own space is used before the reserve.
-  for (bool is_first = true;
-       !result && result.error().error.code == ErrorCode::kLimitExceeded &&
-       (is_first || release_reserved_space(file_system, directory_, priority));
-       is_first = false) {
-    write_checkpoint();
-    repeat_commit();
-  }
-  return result;
-}
-
-CommitResult TransferDatabase::try_commit(FileSystem& file_system,
-                                          std::span<const StoreChange* const> changes) {
-  if (!connection_) {
-    const Result<void> opened =
-        check_existence(file_system, path_)
-            .and_then([&](bool exists) {
-              return exists ? Result<void>() : create_database(file_system, {});
-            })
-            .and_then([&] { return open_connection(file_system); })
-            .and_then([&] { return file_system.sync_directory(directory_); });
-    if (!opened) {
-      connection_.reset();
-      return tl::unexpected(CommitError{opened.error()});
+  const auto free_primary_space = [&] {
+    if (release_shared_space()) return true;
+    if (priority == ChangePriority::kNewIncomingTransfer) return false;
+    if (!copy_.is_open()) return release_reserved_space(file_system, directory_, priority);
+    discard_copy(file_system, {ErrorCode::kLimitExceeded});
+    return true;
+  };
+  const auto commit_to_primary = [&]() -> CommitResult {
+    if (auto restored = restore_primary(file_system); !restored) {
+      return tl::unexpected(CommitError{restored.error()});
     }
+    return commit_to_file(file_system, primary_, changes, free_primary_space);
+  };
+  const bool was_open = primary_.is_open();
+  CommitResult result = commit_to_primary();
+  if (!result && was_open && !primary_.is_open()) {
+    const CommitError first = result.error();
+    report_repair(primary_, first.error.message);
+    result = check_files(file_system)
+                 .map_error([](const Error& error) { return CommitError{error}; })
+                 .and_then(commit_to_primary);
+    if (!result) result.error().may_be_committed |= first.may_be_committed;
   }
-  Result<void> result = connection_->execute("BEGIN");
-  for (const StoreChange* change : changes) {
-    result = result.and_then([&] { return apply_change(*connection_, *change); });
+  if (!result) return result;
+  if (copy_.is_open()) {
+    const CommitResult copied = commit_to_file(file_system, copy_, changes, release_shared_space);
+    if (!copied) discard_copy(file_system, copied.error().error);
   }
-  result = result.and_then([&] { return connection_->execute("COMMIT"); });
-  if (result) return {};
-  CommitError error{result.error(), connection_->get_vfs().has_unsynced_frames()};
-  // SQLite rolls back by itself after some errors, and then this statement fails harmlessly.
-  std::ignore = connection_->execute("ROLLBACK");
-  return tl::unexpected(std::move(error));
+  ++commit_number_;
+  for (const StoreChange* change : changes) image_.apply_change(*change);
+  restore_copy(file_system);
+  return {};
 }
 
-void TransferDatabase::close_if_moved(FileSystem& file_system) {
-  if (!connection_) return;
-  if (read_file_id(file_system, path_) == file_id_) {
-    if (read_file_id(file_system, path_ + kLogSuffix) == log_file_id_) return;
-    write_checkpoint();  // The connection still reads the log that has left its path.
+CommitResult TransferDatabase::commit_to_file(FileSystem& file_system, DatabaseFile& file,
+                                              std::span<const StoreChange* const> changes,
+                                              const std::function<bool()>& free_space) {
+  bool may_be_committed = false;
+  for (bool is_first = true;; is_first = false) {
+    CommitResult result = file.commit_changes(file_system, changes, commit_number_ + 1);
+    if (result) return result;
+    may_be_committed = result.error().may_be_committed |= may_be_committed;
+    // The log's own space is used first.
+    if (result.error().error.code != ErrorCode::kLimitExceeded || !file.is_open() ||
+        (!is_first && !free_space())) {
+      return result;
+    }
+    std::ignore = file.write_checkpoint(file_system);
+    if (!file.is_open()) return result;
   }
-  connection_.reset();
 }
 
-void TransferDatabase::write_checkpoint() {
-  if (connection_) std::ignore = connection_->write_checkpoint();
+void TransferDatabase::reserve_commit_space(FileSystem& file_system) {
+  if (fill_space_reserve(file_system, directory_) && primary_.is_open() &&
+      !primary_.has_external_change(file_system)) {
+    std::ignore = primary_.preallocate_space(file_system);
+  }
+}
+
+void TransferDatabase::write_checkpoints(FileSystem& file_system) {
+  for (DatabaseFile* file : {&primary_, &copy_}) {
+    if (file->is_open()) std::ignore = file->write_checkpoint(file_system);
+  }
 }
 
 }  // namespace roamlink

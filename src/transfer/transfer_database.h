@@ -1,55 +1,80 @@
 #pragma once
 
-#include <memory>
 #include <span>
 #include <string>
 
-#include "transfer/store_change.h"
+#include "transfer/database_file.h"
+#include "transfer/store_image.h"
 
 namespace roamlink {
 
-class FileSystem;
-class SqliteConnection;
-
-/// The SQLite database in a record directory. The first commit creates it, and a damaged one is
-/// rebuilt from its intact rows. All methods block, and must get the same FileSystem. The
-/// destructor performs no I/O. Not thread-safe.
+/// The rows of a record directory, in memory and in two SQLite files: the primary and its copy.
+/// All methods block, and must get the same FileSystem. The destructor performs no I/O. Not
+/// thread-safe.
+///
+/// Invariants: memory has the rows of the latest successful commit, and so has each open file. A
+/// file that is damaged, behind or changed by another program is closed, and written again from
+/// memory. A copy that cannot follow a commit is deleted. The primary is replaced only while
+/// the copy is open.
 class TransferDatabase {
  public:
   explicit TransferDatabase(std::string directory);
-  ~TransferDatabase();
 
-  /// Returns all rows and makes them durable. Has no effect if there is no database.
+  /// Returns all rows and makes them durable. Has no effect if there is no database. Reads the disk
+  /// only until it has succeeded.
   Result<StoreRows> load_rows(FileSystem& file_system);
+  /// Closes each file that another program has changed. Instead fails if the path of the directory
+  /// leads elsewhere, as during an unmount.
+  Result<void> check_files(FileSystem& file_system);
   /// Durably applies `changes` in one transaction. On a full disk, consumes the space reserve.
-  /// Precondition: `load_rows` has succeeded, and the directory exists.
+  /// Precondition: `check_files` has succeeded, and the directory exists.
   CommitResult commit_changes(FileSystem& file_system, std::span<const StoreChange* const> changes);
-  /// Empties the write-ahead log, in which a damaged byte loses all later commits.
-  void write_checkpoint();
-  /// Closes the database if it or its log has left its path, so that the next commit uses that
-  /// path.
-  void close_if_moved(FileSystem& file_system);
-  [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
-  /// Returns a message about the latest rebuild, once, or an empty string.
+  /// Empties the write-ahead logs.
+  void write_checkpoints(FileSystem& file_system);
+  /// Fills the space reserve, and preallocates space in the primary.
+  void reserve_commit_space(FileSystem& file_system);
+  /// Makes the next commit create a copy that did not fit before.
+  void retry_copy() { has_space_for_copy_ = true; }
+  [[nodiscard]] bool is_open() const { return primary_.is_open(); }
+  /// Returns whether it was found or created, even if its files are lost now.
+  [[nodiscard]] bool exists() const { return location_.has_value(); }
+  [[nodiscard]] bool has_record(TransferId id) const { return image_.has_record(id); }
+  /// Succeeds if a power loss would keep all rows. Precondition: `exists()`.
+  Result<void> make_durable(FileSystem& file_system);
+  /// Returns a message about the latest damage, once, or an empty string.
   std::string take_damage_report() { return std::exchange(damage_report_, {}); }
 
  private:
-  /// A device and an inode.
-  using FileId = std::pair<std::uint64_t, std::uint64_t>;
+  /// Tells the directory from one below its mount point, or from another one at its path.
+  struct Location {
+    std::uint16_t mount_depth = 0;
+    std::pair<std::uint64_t, std::uint64_t> parent_id;  ///< A device and an inode.
+  };
 
-  Result<void> open_connection(FileSystem& file_system);
-  /// Atomically replaces the database, if any. Precondition: its write-ahead log is not needed.
-  Result<void> create_database(FileSystem& file_system, StoreRows rows);
-  /// On a full disk, consumes the space reserve.
-  Result<void> rebuild_database(FileSystem& file_system, const Error& cause);
-  Result<void> try_rebuild(FileSystem& file_system, const Error& cause);
-  CommitResult try_commit(FileSystem& file_system, std::span<const StoreChange* const> changes);
+  [[nodiscard]] Location find_location(FileSystem& file_system) const;
+  /// Fills `image_` from the files, and leaves those open that equal it.
+  Result<void> read_files(FileSystem& file_system);
+  void report_repair(const DatabaseFile& file, std::string_view cause);
+  /// Writes `file` from memory. On a full disk, consumes the reserve as a change of `priority` may.
+  Result<void> write_file(FileSystem& file_system, DatabaseFile& file, ChangePriority priority);
+  /// These have no effect on an open file.
+  Result<void> restore_primary(FileSystem& file_system);
+  void restore_copy(FileSystem& file_system);
+  /// Repeats the commit while `free_space` returns true.
+  CommitResult commit_to_file(FileSystem& file_system, DatabaseFile& file,
+                              std::span<const StoreChange* const> changes,
+                              const std::function<bool()>& free_space);
+  void discard_copy(FileSystem& file_system, const Error& cause);
 
   std::string directory_;
-  std::string path_;
-  std::unique_ptr<SqliteConnection> connection_;
-  FileId file_id_;      ///< Of the open database.
-  FileId log_file_id_;  ///< Of its write-ahead log.
+  DatabaseFile primary_;
+  DatabaseFile copy_;
+  StoreImage image_;
+  std::uint64_t commit_number_ = 0;
+  std::optional<Location> location_;
+  bool is_loaded_ = false;
+  bool has_space_for_copy_ = true;
+  bool keeps_damaged_primary_ = false;  ///< It may have rows that the load did not reach.
   std::string damage_report_;
 };
 

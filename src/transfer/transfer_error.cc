@@ -39,6 +39,9 @@ constexpr std::array<FailureText, to_underlying(kLastTransferFailure) + 1> kFail
 constexpr FailureText kUnknownResultExpiryText{
     "it expired without an answer, and the receiver may have delivered it",
     "send again, which makes no second copy"};
+constexpr FailureText kUndecidedRenameText{
+    "it was cancelled or has expired, but may have been delivered before an interruption",
+    "look for that file in the directory that had this path"};
 constexpr FailureText kUnwritableRecordText{
     "the sender cannot store its record in the state directory",
     "make that writable or free space there"};
@@ -48,6 +51,7 @@ constexpr FailureText kMissingMountText{
 
 const FailureText& get_failure_text(const TransferError& error) {
   if (error.is_mount_missing) return kMissingMountText;
+  if (error.is_rename_undecided) return kUndecidedRenameText;
   if (error.is_record_unwritable) return kUnwritableRecordText;
   if (error.is_result_unknown && error.reason == TransferFailure::kExpired) {
     return kUnknownResultExpiryText;
@@ -72,6 +76,10 @@ TransferFailedEvent make_final_incoming_event(const TransferRecord& record) {
   if (record.failure == TransferFailure::kSourceChanged) {
     error.detail = fmt::format("the {} bytes received stay in {} until they expire",
                                record.acknowledged.size, get_partial_path(record.path, record.id));
+  } else if (!record.stored_name.empty() && !record.stored_name.starts_with('/')) {
+    error = {.reason = TransferFailure::kReceiverIoError,
+             .detail = fmt::format("{}/{}", record.path, record.stored_name),
+             .is_rename_undecided = true};
   }
   return make_failed_event(record, error);
 }

@@ -18,6 +18,8 @@ struct TransferError {
   bool is_result_unknown = false;
   bool is_open_failure = false;   ///< An attempt could not open the source.
   bool is_mount_missing = false;  ///< The file system of the destination is not mounted.
+  /// The receiver has ended the transfer without knowing whether the file got its name.
+  bool is_rename_undecided = false;
 };
 
 template <typename Value>

@@ -303,6 +303,7 @@ class TransferManager::Implementation {
       if (incoming && incoming->is_delivery_undecided()) continue;
       const TransferRecord& record = table_.find_transfer(id)->get_record();
       if (record.phase == RecordPhase::kCompleted && !record.is_resubmitted) continue;
+      if (incoming && record.failure == TransferFailure::kExpired) continue;
       return tl::unexpected(make_save_error(record, error));
     }
     return {};
@@ -344,12 +345,13 @@ class TransferManager::Implementation {
           is_loading_ = false;
           context_.is_load_failure_persistent = true;
           restore_rows(std::move(rows), time);
+          if (!context_.load_error) start_receive_directory_scan(context_, table_, tasks_, time);
         },
         now);
   }
 
   void restore_rows(Result<StoreRows> rows, TimePoint now) {
-    context_.load_error = rows ? std::nullopt : std::optional(rows.error());
+    context_.load_error = rows ? context_.store->get_migration_error() : rows.error();
     if (!rows) return;
     std::ranges::sort(rows->failures, {}, &StoredFailure::sequence);
     for (const StoredFailure& failure : rows->failures) {
@@ -578,6 +580,13 @@ std::string TransferManager::get_storage_error() const {
   const TransferContext& context = implementation_->get_context();
   if (!context.load_error) return context.store->get_damage_report();
   return "the stored transfers cannot be loaded: " + context.load_error->message;
+}
+
+bool TransferManager::is_receive_mount_missing(FileSystem& file_system) const {
+  const TransferContext& context = implementation_->get_context();
+  const TransferResult<void> mounted =
+      context.receive_directory->check_mounts(file_system, context.settings.receive_directory, "");
+  return !mounted && mounted.error().is_mount_missing;
 }
 
 void TransferManager::request_sync(SyncCallback callback) {

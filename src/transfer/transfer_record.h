@@ -38,7 +38,8 @@ struct TransferRecord {
   /// The sender's source file, or the receive directory.
   std::string path;
   /// Receiver: the final path, relative to `path`. Before RecordPhase::kPublishing, the directory
-  /// to which the partial file is being moved, if any.
+  /// to which the partial file is being moved, if any. In RecordPhase::kFailed, a final path means
+  /// that the file may have been delivered.
   std::string stored_name;
   /// Receiver, in RecordPhase::kPublishing: the FileSystem::get_mount_id of the rename, or zero.
   std::uint64_t rename_mount_id = 0;

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "transfer/file_names.h"
-#include "transfer/legacy_records.h"
+#include "transfer/file_operations.h"
+#include "transfer/legacy_migration.h"
 #include "transfer/partial_path.h"
 #include "transfer/space_reserve.h"
 
@@ -14,6 +16,8 @@ namespace {
 
 /// A file occupies whole blocks, which commonly have this size.
 constexpr std::uint64_t kBlockSize = 4096;
+/// What a commit of a few records adds to both write-ahead logs.
+constexpr std::uint64_t kCommitGrowthSize = 32 << 10;
 
 }  // namespace
 
@@ -26,6 +30,11 @@ void TransferStore::raise_uptime(Duration uptime) {
 std::map<std::string, DirectoryIdentity> TransferStore::get_directory_identities() {
   const std::scoped_lock lock(mutex_);
   return directory_identities_;
+}
+
+std::optional<Error> TransferStore::get_migration_error() {
+  const std::scoped_lock lock(mutex_);
+  return migration_error_;
 }
 
 std::string TransferStore::get_damage_report() {
@@ -44,11 +53,21 @@ void TransferStore::publish_damage_report() {
 
 Result<StoreRows> TransferStore::load_rows(FileSystem& file_system) {
   const std::scoped_lock database_lock(database_mutex_);
-  Result<StoreRows> rows = database_.load_rows(file_system);
-  load_result_ =
-      rows.and_then([&](StoreRows& loaded) { return migrate_legacy_records(file_system, loaded); });
+  Result<Migration> migration =
+      migrate_legacy_records(file_system, record_directory_, database_, get_uptime(), pending_ids_);
   publish_damage_report();
-  if (!load_result_) return tl::unexpected(load_result_.error());
+  if (!migration) {
+    if (!has_loaded_) load_result_ = tl::unexpected(migration.error());
+    return tl::unexpected(migration.error());
+  }
+  load_result_ = {};
+  Result<StoreRows> rows = std::move(migration->rows);
+  std::erase_if(rows->records, [&](const StoredTransferRecord& stored) {
+    const TransferId id = stored.record.id;
+    return migration->remaining_ids.contains(id) || (has_loaded_ && !pending_ids_.contains(id));
+  });
+  pending_ids_ = std::move(migration->remaining_ids);
+  if (std::exchange(has_loaded_, true)) rows->failures.clear();
   for (const StoredUptime& stored : rows->uptimes) raise_uptime(stored.uptime);
   for (auto& [record, save_uptime] : rows->records) {
     raise_uptime(save_uptime);
@@ -61,41 +80,11 @@ Result<StoreRows> TransferStore::load_rows(FileSystem& file_system) {
     return std::pair(stored.record.submission_index, stored.save_uptime);
   });
   const std::scoped_lock lock(mutex_);
+  migration_error_ = std::move(migration->error);
   for (const DirectoryIdentity& identity : rows->directories) {
     directory_identities_[identity.path] = identity;
   }
   return rows;
-}
-
-/// After a crash during the deletion of the files, the database has the right version of each row.
-Result<void> TransferStore::migrate_legacy_records(FileSystem& file_system, StoreRows& rows) {
-  remove_legacy_spare_file(file_system, record_directory_);
-  const Result<LegacyRecords> legacy = read_legacy_records(file_system, record_directory_);
-  if (!legacy) return tl::unexpected(legacy.error());
-  StoreChange change{legacy->rows};
-  std::set<TransferId> stored_ids;
-  if (!change.rows.records.empty()) {
-    for (const StoredTransferRecord& stored : rows.records) stored_ids.insert(stored.record.id);
-  }
-  std::erase_if(change.rows.records, [&](const StoredTransferRecord& stored) {
-    return stored_ids.contains(stored.record.id);
-  });
-  if (!rows.directories.empty()) change.rows.directories.clear();
-  if (!change.rows.records.empty()) {
-    const CommitResult committed =
-        database_.commit_changes(file_system, std::array{&std::as_const(change)});
-    Result<StoreRows> migrated =
-        committed.map_error([](const CommitError& failure) { return failure.error; }).and_then([&] {
-          return database_.load_rows(file_system);
-        });
-    if (!migrated) return tl::unexpected(migrated.error());
-    rows = std::move(*migrated);
-  }
-  // The rows must be durable first, which a load does not always ensure.
-  if (!legacy->rows.records.empty() && !database_.is_open()) {
-    return make_error(ErrorCode::kIo, fmt::format("cannot synchronize {}", record_directory_));
-  }
-  return remove_legacy_records(file_system, record_directory_, *legacy);
 }
 
 std::vector<CommitResult> TransferStore::commit_changes(FileSystem& file_system,
@@ -121,25 +110,48 @@ std::vector<CommitResult> TransferStore::commit_changes(FileSystem& file_system,
   return std::move(request.results);
 }
 
+Result<void> TransferStore::prepare_commit(FileSystem& file_system) {
+  return load_result_.and_then([&] { return database_.check_files(file_system); }).and_then([&] {
+    if (database_.is_open()) return Result<void>();
+    const std::scoped_lock lock(directory_mutex_);
+    return create_directories(file_system, record_directory_);
+  });
+}
+
+CommitResult TransferStore::try_commit(FileSystem& file_system,
+                                       std::span<const StoreChange* const> changes) {
+  // The updates of an incoming transfer consume the reserve, so none starts in its freed space.
+  const bool starts_incoming = std::ranges::any_of(changes, [](const StoreChange* change) {
+    return change->priority == ChangePriority::kNewIncomingTransfer;
+  });
+  if (keeps_space_reserve_ && starts_incoming) {
+    const Result<void> filled = fill_space_reserve(file_system, record_directory_);
+    if (has_error(filled, ErrorCode::kLimitExceeded)) {
+      return tl::unexpected(CommitError{filled.error()});
+    }
+  }
+  return database_.commit_changes(file_system, changes);
+}
+
 void TransferStore::commit_requests(FileSystem& file_system,
                                     std::span<CommitRequest* const> requests) {
   std::vector<const StoreChange*> changes;
   for (const CommitRequest* request : requests) {
     for (const StoreChange& change : request->changes) changes.push_back(&change);
   }
-  database_.close_if_moved(file_system);
-  const Result<void> prepared = load_result_.and_then([&] {
-    return database_.is_open() ? Result<void>() : prepare_directory(file_system, record_directory_);
-  });
-  const CommitResult result = prepared ? database_.commit_changes(file_system, changes)
-                                       : tl::unexpected(CommitError{prepared.error()});
+  const Result<void> prepared = prepare_commit(file_system);
+  // After a checkpoint, a commit reuses the space of the logs.
+  if (prepared && is_free_space_reserved(file_system)) database_.write_checkpoints(file_system);
+  const CommitResult result =
+      prepared ? try_commit(file_system, changes) : tl::unexpected(CommitError{prepared.error()});
   // A change that does not fit must not fail those that do.
   const bool commits_separately = prepared && !result && changes.size() > 1 &&
                                   result.error().error.code == ErrorCode::kLimitExceeded;
   for (CommitRequest* request : requests) {
     for (const StoreChange& change : request->changes) {
-      request->results.push_back(
-          commits_separately ? database_.commit_changes(file_system, std::array{&change}) : result);
+      CommitResult& own_result = request->results.emplace_back(
+          commits_separately ? try_commit(file_system, std::array{&change}) : result);
+      if (!own_result) own_result.error().may_be_committed |= result.error().may_be_committed;
     }
   }
 }
@@ -152,12 +164,13 @@ Result<void> TransferStore::commit_change(FileSystem& file_system, const StoreCh
 
 void TransferStore::save_uptime(FileSystem& file_system) {
   const std::scoped_lock lock(database_mutex_);
-  database_.close_if_moved(file_system);
-  if (!load_result_ || !database_.is_open()) return;
+  if (!database_.exists() || !prepare_commit(file_system)) return;
   // The commit that follows a checkpoint invalidates the log's frames, but keeps its space.
-  database_.write_checkpoint();
+  database_.write_checkpoints(file_system);
+  database_.retry_copy();
   commit_uptime(file_system);
-  if (keeps_space_reserve_) fill_space_reserve(file_system, record_directory_);
+  publish_damage_report();
+  if (keeps_space_reserve_) database_.reserve_commit_space(file_system);
 }
 
 void TransferStore::commit_uptime(FileSystem& file_system) {
@@ -169,10 +182,10 @@ void TransferStore::commit_uptime(FileSystem& file_system) {
 void TransferStore::keep_space_reserve(FileSystem& file_system) {
   const std::scoped_lock lock(database_mutex_);
   keeps_space_reserve_ = true;
-  if (!load_result_ || !prepare_directory(file_system, record_directory_)) return;
+  if (!prepare_commit(file_system)) return;
   // On a full Btrfs, creating the database needs more space than changing it.
   if (!database_.is_open()) commit_uptime(file_system);
-  fill_space_reserve(file_system, record_directory_);
+  database_.reserve_commit_space(file_system);
 }
 
 Result<void> TransferStore::save_directory_identity(FileSystem& file_system,
@@ -184,6 +197,11 @@ Result<void> TransferStore::save_directory_identity(FileSystem& file_system,
 }
 
 Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std::string& path) {
+  // Spools belong beside the database, so this fails while the path leads to another directory.
+  if (path == record_directory_) {
+    const std::scoped_lock lock(database_mutex_);
+    return prepare_commit(file_system);
+  }
   const std::scoped_lock lock(directory_mutex_);
   return create_directories(file_system, path);
 }
@@ -191,18 +209,14 @@ Result<void> TransferStore::prepare_directory(FileSystem& file_system, const std
 Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId transfer,
                                           const std::string& directory, std::uint64_t size) {
   const std::scoped_lock lock(reservation_mutex_);
-  reservations_.erase(transfer);
+  release_space(transfer, std::numeric_limits<std::uint64_t>::max());
   if (size == 0) return {};
   // Unlike FileSystem::get_info, this follows a symbolic link.
   const std::uint64_t device = file_system.open_file(directory, OpenMode::kRead)
                                    .and_then([](const auto& file) { return file->get_info(); })
                                    .value_or(FileInfo())
                                    .device;
-  std::uint64_t reserved_size = 0;
-  for (const auto& [id, reservation] : reservations_) {
-    if (reservation.device != device) continue;
-    reserved_size += (reservation.size + kBlockSize - 1) / kBlockSize * kBlockSize;
-  }
+  const std::uint64_t reserved_size = get_reserved_size(device);
   return file_system.get_free_bytes(directory).and_then([&](auto free_size) -> Result<void> {
     if (reserved_size + size > free_size) {
       return make_error(
@@ -211,13 +225,31 @@ Result<void> TransferStore::reserve_space(FileSystem& file_system, TransferId tr
                       "are required",
                       directory, free_size, reserved_size, size));
     }
+    const std::scoped_lock table_lock(mutex_);
     reservations_[transfer] = {device, size};
     return {};
   });
 }
 
+std::uint64_t TransferStore::get_reserved_size(std::uint64_t device) {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t size = 0;
+  for (const auto& [id, reservation] : reservations_) {
+    if (reservation.device != device) continue;
+    size += (reservation.size + kBlockSize - 1) / kBlockSize * kBlockSize;
+  }
+  return size;
+}
+
+bool TransferStore::is_free_space_reserved(FileSystem& file_system) {
+  const std::uint64_t reserved_size =
+      get_reserved_size(file_system.get_info(record_directory_).value_or(FileInfo()).device);
+  return reserved_size > 0 && file_system.get_free_bytes(record_directory_).value_or(0) <
+                                  reserved_size + kCommitGrowthSize;
+}
+
 void TransferStore::release_space(TransferId transfer, std::uint64_t size) {
-  const std::scoped_lock lock(reservation_mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto entry = reservations_.find(transfer);
   if (entry == reservations_.end()) return;
   entry->second.size -= std::min(size, entry->second.size);

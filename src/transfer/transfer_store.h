@@ -28,13 +28,16 @@ class TransferStore {
 
   /// Returns the stored identities by path.
   [[nodiscard]] std::map<std::string, DirectoryIdentity> get_directory_identities();
-  /// Returns a message about the latest rebuild of a damaged database, or an empty string.
+  /// Returns why the latest successful load has omitted the record of an earlier release.
+  [[nodiscard]] std::optional<Error> get_migration_error();
+  /// Returns a message about the latest damage of the database, or an empty string.
   [[nodiscard]] std::string get_damage_report();
 
   // The remaining methods block.
 
   /// Returns the stored rows, with the records in submission order, and restores the uptime.
-  /// Migrates the files of earlier releases. After an error, all commits fail until it succeeds.
+  /// Migrates the files of earlier releases. All commits fail between an error and the first
+  /// success. Later calls return only the records that the earlier ones omitted.
   Result<StoreRows> load_rows(FileSystem& file_system);
   /// Durably applies each of `changes`, in order. Concurrent calls share a transaction.
   std::vector<CommitResult> commit_changes(FileSystem& file_system,
@@ -46,7 +49,7 @@ class TransferStore {
   void keep_space_reserve(FileSystem& file_system);
   Result<void> save_directory_identity(FileSystem& file_system, const DirectoryIdentity& identity);
 
-  /// Creates `path` and its missing parents, and makes all of them durable.
+  /// Durably creates `path` and its parents. Fails for a record directory that has been detached.
   Result<void> prepare_directory(FileSystem& file_system, const std::string& path);
 
   /// Replaces the reservation of `transfer` with `size` bytes in `directory`. Fails with
@@ -70,8 +73,12 @@ class TransferStore {
   };
 
   Result<void> create_directories(FileSystem& file_system, const std::string& path);
-  Result<void> migrate_legacy_records(FileSystem& file_system, StoreRows& rows);
+  [[nodiscard]] std::uint64_t get_reserved_size(std::uint64_t device);
+  /// Returns whether a growing database would take space that incoming transfers have reserved.
+  [[nodiscard]] bool is_free_space_reserved(FileSystem& file_system);
   /// Precondition for these: `database_mutex_` is locked.
+  Result<void> prepare_commit(FileSystem& file_system);
+  CommitResult try_commit(FileSystem& file_system, std::span<const StoreChange* const> changes);
   void commit_requests(FileSystem& file_system, std::span<CommitRequest* const> requests);
   void commit_uptime(FileSystem& file_system);
   void publish_damage_report();
@@ -82,6 +89,8 @@ class TransferStore {
   std::mutex database_mutex_;
   TransferDatabase database_{record_directory_};
   Result<void> load_result_;
+  bool has_loaded_ = false;
+  std::set<TransferId> pending_ids_;  ///< Of the migrated records that no load has returned.
   bool keeps_space_reserve_ = false;
 
   std::mutex mutex_;  ///< Never held during I/O. Guards the next members.
@@ -89,13 +98,14 @@ class TransferStore {
   std::vector<CommitRequest*> commit_requests_;
   bool is_committing_ = false;
   std::map<std::string, DirectoryIdentity> directory_identities_;
+  std::map<TransferId, Reservation> reservations_;
+  std::optional<Error> migration_error_;
   std::string damage_report_;
   std::atomic<bool> has_damage_report_ = false;
 
   std::mutex directory_mutex_;
   std::set<std::string> synced_directories_;  ///< Their entries in their parents are durable.
-  std::mutex reservation_mutex_;
-  std::map<TransferId, Reservation> reservations_;
+  std::mutex reservation_mutex_;              ///< Orders the calls of `reserve_space`.
 };
 
 }  // namespace roamlink

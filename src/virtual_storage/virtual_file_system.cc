@@ -193,6 +193,7 @@ Result<void> VirtualFileSystem::remove_file(const std::string& path) {
 }
 
 std::optional<std::uint16_t> VirtualFileSystem::get_mount_depth(const std::string& directory) {
+  if (!is_root(directory) && find_node(directory) == nullptr) return std::nullopt;
   if (mount_prefix_.empty() || !(directory + "/").starts_with(mount_prefix_)) return 0;
   return static_cast<std::uint16_t>(std::ranges::count(mount_prefix_, '/') - 1);
 }

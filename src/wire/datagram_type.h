@@ -5,7 +5,7 @@
 namespace roamlink {
 
 /// The version of the wire protocol. Every handshake and beacon carries it.
-inline constexpr std::uint8_t kWireVersion = 4;
+inline constexpr std::uint8_t kWireVersion = 5;
 
 /// The first byte of a datagram selects its protocol.
 enum class DatagramProtocol : std::uint8_t {

@@ -23,6 +23,7 @@ struct DownlinkStatus {
   Duration base_delay{};   ///< Likewise.
   bool is_congested = false;
   bool has_copy_standby = false;  ///< The listener has a standby link that takes copies.
+  bool is_contended = false;      ///< Other traffic competes for the link.
 
   friend bool operator==(const DownlinkStatus&, const DownlinkStatus&) = default;
 };
@@ -44,12 +45,13 @@ inline void write_downlink_values(const DownlinkStatus& status, ByteWriter& writ
 }
 
 [[nodiscard]] inline DownlinkStatus read_downlink_values(ByteReader& reader, bool is_congested,
-                                                         bool has_copy_standby) {
+                                                         bool has_copy_standby, bool is_contended) {
   return {.level = std::min(static_cast<float>(reader.read<std::uint8_t>() - 50) / 200, 1.0F),
           .queue_delay = read_milliseconds(reader),
           .base_delay = read_milliseconds(reader),
           .is_congested = is_congested,
-          .has_copy_standby = has_copy_standby};
+          .has_copy_standby = has_copy_standby,
+          .is_contended = is_contended};
 }
 
 }  // namespace roamlink

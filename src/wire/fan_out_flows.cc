@@ -23,16 +23,17 @@ void encode_fan_out_flow_fields(LongFlowPacket flow, ByteWriter& writer) {
 
 void encode_fan_out_flow(const FanOutFlow& entry, ByteWriter& writer) {
   const LongFlowPacket& flow = entry.flow;
+  const ByteView trailer = entry.packet.trailer;
   writer.write_varint(to_underlying(entry.server));
   writer.write(flow.listener);
   writer.write(flow.hop);
   writer.write(select_bit(flow.fields.requests_report, kRequestsReportBit) |
                    select_bit(flow.handover.has_value(), kHasHandoverBit) |
-                   (entry.packet.trailer.size() - kSharedTagSize),
+                   (trailer.empty() ? 0 : trailer.size() - kSharedTagSize),
                1);
   if (flow.handover) encode_handover(*flow.handover, writer);
   writer.write_bytes(entry.packet.header);
-  writer.write_bytes(entry.packet.trailer);
+  writer.write_bytes(trailer);
 }
 
 std::vector<FanOutFlow> decode_fan_out_flows(const FanOutRequest& request) {
@@ -49,14 +50,17 @@ std::vector<FanOutFlow> decode_fan_out_flows(const FanOutRequest& request) {
     flow.fields.requests_report = (flags & kRequestsReportBit) != 0;
     flow.handover.reset();
     if ((flags & kHasHandoverBit) != 0) flow.handover = decode_handover(reader);
-    const SharedPacket packet{reader.read_bytes(get_packet_header_size(PacketSpace::kRealtime)),
-                              request.body,
-                              reader.read_bytes((flags & kFieldsSizeMask) + kSharedTagSize)};
+    SharedPacket packet;
+    if (!request.body.empty()) {
+      packet = {reader.read_bytes(get_packet_header_size(PacketSpace::kRealtime)), request.body,
+                reader.read_bytes((flags & kFieldsSizeMask) + kSharedTagSize)};
+    }
+    const bool is_valid = request.body.empty() ? reader.is_valid() && (flags & kFieldsSizeMask) == 0
+                                               : is_valid_shared_packet(packet);
     const bool is_repeated = std::ranges::any_of(entries, [&](const FanOutFlow& other) {
       return other.server == server && other.flow.listener == flow.listener;
     });
-    if (!is_valid_shared_packet(packet) || is_repeated || entries.size() == kMaxFanOutEntryCount)
-      return {};
+    if (!is_valid || is_repeated || entries.size() == kMaxFanOutEntryCount) return {};
     entries.push_back({server, flow, packet});
   } while (reader.get_remaining_size() > 0);
   return entries;

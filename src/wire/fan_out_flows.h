@@ -19,12 +19,12 @@ struct FanOutFlow {
   /// Without its packet. Only the listener, the hop id, the request for a report and the handover
   /// can differ between the entries of a request.
   LongFlowPacket flow;
-  SharedPacket packet;
+  SharedPacket packet;  ///< Empty in a request without a body, whose flow packets are probes.
 };
 
 /// Writes what precedes the entries. `flow` is any of them, and has a report binding.
 void encode_fan_out_flow_fields(LongFlowPacket flow, ByteWriter& writer);
-/// Omits the body. Precondition: `entry.packet` is valid.
+/// Omits the body. Precondition: `entry.packet` is valid or empty.
 void encode_fan_out_flow(const FanOutFlow& entry, ByteWriter& writer);
 /// Returns an empty list unless there are 1 to `kMaxFanOutEntryCount` valid entries for distinct
 /// pairs of a relay and a listener.

@@ -7,9 +7,12 @@
 
 namespace roamlink {
 
-/// Flows, trailers and reports (wire/hop_messages.h). Two devices must agree on this bit.
+/// Flows, trailers and reports (wire/hop_messages.h). Relays and peers require this bit.
 inline constexpr std::uint64_t kHopFeature = 1;
 /// Frame packets (call/frame_packet.h).
 inline constexpr std::uint64_t kFramePacketFeature = 2;
+
+/// The bits that devices and relays of this release list.
+inline constexpr std::uint64_t kSupportedFeatures = kHopFeature | kFramePacketFeature;
 
 }  // namespace roamlink

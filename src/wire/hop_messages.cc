@@ -38,12 +38,14 @@ enum FlowReportFlag : unsigned {
   kHasListenerStatus = 16,
   kIsUndeliverable = 32,
   kHasSource = 64,
+  kListenerIsContended = 128,
 };
 enum LinkReportFlag : unsigned {
   kIsOverdue = 1,
   kIsCongested = 2,
   kHasCopyStandby = 4,
   kIsFromOtherSource = 8,
+  kIsContended = 16,
 };
 
 // Keeps the forward request with a report smaller than the packet that causes it.
@@ -159,6 +161,7 @@ void encode_link_report(const LinkReport& report, ByteWriter& writer) {
   writer.write(select_bit(report.is_overdue, kIsOverdue) |
                    select_bit(report.status.is_congested, kIsCongested) |
                    select_bit(report.status.has_copy_standby, kHasCopyStandby) |
+                   select_bit(report.status.is_contended, kIsContended) |
                    select_bit(report.is_from_other_source, kIsFromOtherSource),
                1);
   writer.write(report.echo);
@@ -175,8 +178,8 @@ LinkReport decode_link_report(ByteReader& reader) {
   report.is_from_other_source = (flags & kIsFromOtherSource) != 0;
   report.echo = reader.read<HopTime>();
   report.echo_age = read_milliseconds(reader);
-  report.status =
-      read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0);
+  report.status = read_downlink_values(reader, (flags & kIsCongested) != 0,
+                                       (flags & kHasCopyStandby) != 0, (flags & kIsContended) != 0);
   std::tie(report.preferred_link, report.standby_link) = read_link_pair(reader);
   report.bind_sequence = reader.read<std::uint32_t>();
   return report;
@@ -296,6 +299,7 @@ void encode_flow_report(const FlowReport& report, ByteWriter& writer) {
   writer.write(select_bit(report.flow.has_value(), kHasFlowId) | select_bit(has_mask, kHasMask) |
                    select_bit(status.is_congested, kListenerIsCongested) |
                    select_bit(status.has_copy_standby, kListenerHasCopyStandby) |
+                   select_bit(status.is_contended, kListenerIsContended) |
                    select_bit(report.listener.has_value(), kHasListenerStatus) |
                    select_bit(report.is_undeliverable, kIsUndeliverable) |
                    select_bit(report.source.has_value(), kHasSource),
@@ -327,7 +331,8 @@ std::optional<FlowReport> decode_flow_report(ByteView datagram) {
       .transit_differences = {read_transit_difference(reader), read_transit_difference(reader)},
       .packet_count = reader.read<std::uint8_t>(),
       .listener = read_downlink_values(reader, (flags & kListenerIsCongested) != 0,
-                                       (flags & kListenerHasCopyStandby) != 0),
+                                       (flags & kListenerHasCopyStandby) != 0,
+                                       (flags & kListenerIsContended) != 0),
       .is_undeliverable = (flags & kIsUndeliverable) != 0,
       .unanswered = {.unanswered_age = read_unanswered_age(reader)}};
   if ((flags & kHasListenerStatus) == 0) report.listener.reset();

@@ -117,17 +117,15 @@ std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded) {
 }
 
 std::optional<std::string> describe_handshake_mismatch(std::string_view peer_name,
-                                                       const HandshakePayload& payload,
-                                                       std::uint64_t own_features) {
+                                                       const HandshakePayload& payload) {
   if (!payload.versions.overlaps(kSupportedVersions)) {
     return describe_version_mismatch("device", peer_name, payload.versions);
   }
-  if (((payload.features ^ own_features) & kHopFeature) == 0) return std::nullopt;
+  if ((payload.features & kHopFeature) != 0) return std::nullopt;
   return fmt::format(
-      "device '{}' has wire features {:#x}, and this release {:#x}; they must agree on {:#x}, so "
-      "upgrade {}",
-      peer_name, payload.features, own_features, kHopFeature,
-      (own_features & kHopFeature) != 0 ? "that device" : "Roamlink on this machine");
+      "device '{}' has wire features {:#x}, and this release requires {:#x}, so upgrade that "
+      "device",
+      peer_name, payload.features, kHopFeature);
 }
 
 }  // namespace roamlink

@@ -81,9 +81,9 @@ struct HandshakePayload {
 
 [[nodiscard]] Bytes encode_handshake_payload(const HandshakePayload& payload);
 [[nodiscard]] std::optional<HandshakePayload> decode_handshake_payload(ByteView encoded);
-/// Returns why a device with `own_features` cannot connect to the device `peer_name`, which has
-/// sent `payload`, or `std::nullopt` if it can.
+/// Returns why this release cannot connect to the device `peer_name`, which has sent
+/// `payload`, or `std::nullopt` if it can.
 [[nodiscard]] std::optional<std::string> describe_handshake_mismatch(
-    std::string_view peer_name, const HandshakePayload& payload, std::uint64_t own_features);
+    std::string_view peer_name, const HandshakePayload& payload);
 
 }  // namespace roamlink

@@ -19,12 +19,10 @@ enum Field : unsigned {
   kResponses = 1 << 3,
   kRequestsFeedback = 1 << 4,
   kPrecedesPair = 1 << 5,
-  kAllowsDeferral = 1 << 6,
   kAcknowledgement = 1 << 7,
   kCandidateSet = 1 << 8,
   kCallList = 1 << 9,
   kRequestsChallenge = 1 << 10,
-  kEndsTalkspurt = 1 << 11,
   kIsUrgent = 1 << 12,
   kReception = 1 << 13,
   kClosesConnection = 1 << 14,
@@ -41,7 +39,7 @@ enum Field : unsigned {
 // Each higher bit of the mask stands for a sized field of a later release, which is skipped.
 constexpr unsigned kKnownFieldCount = 24;
 
-enum LinkStatusFlag : unsigned { kIsCongested = 1, kHasCopyStandby = 2 };
+enum LinkStatusFlag : unsigned { kIsCongested = 1, kHasCopyStandby = 2, kIsContended = 4 };
 constexpr std::size_t kLinkStatusSize = 6;
 
 // A frame starts with a varint that holds these flags below the call number.
@@ -53,7 +51,7 @@ enum FrameFlag : unsigned {
   kFrameIsFallback = 1 << 4,
 };
 constexpr unsigned kFrameFlagBits = 5;
-// Feedback has a varint that holds the arrival count and `lacks_pair_slack` below the missing mask.
+// Feedback has a varint that holds the arrival count and a reserved bit below the missing mask.
 constexpr unsigned kArrivalCountBits = 3;
 static_assert(kMaxArrivalCount == (1 << kArrivalCountBits) - 1);
 
@@ -76,18 +74,17 @@ unsigned get_presence_mask(const RealtimePayload& payload) {
          select_bit(payload.requests_feedback, kRequestsFeedback) |
          select_bit(payload.precedes_pair, kPrecedesPair) |
          select_bit(payload.is_urgent, kIsUrgent) |
-         select_bit(payload.allows_deferral, kAllowsDeferral) |
          select_bit(payload.acknowledgement.has_value(), kAcknowledgement) |
          select_bit(!payload.candidate_set.empty(), kCandidateSet) |
          select_bit(!payload.call_list.empty(), kCallList) |
          select_bit(payload.requests_challenge, kRequestsChallenge) |
-         select_bit(payload.ends_talkspurt, kEndsTalkspurt) |
          select_bit(payload.closes_connection, kClosesConnection);
 }
 
 void encode_link_status(const ListenerStatus& status, ByteWriter& writer) {
   writer.write(select_bit(status.downlink.is_congested, kIsCongested) |
-                   select_bit(status.downlink.has_copy_standby, kHasCopyStandby),
+                   select_bit(status.downlink.has_copy_standby, kHasCopyStandby) |
+                   select_bit(status.downlink.is_contended, kIsContended),
                1);
   write_downlink_values(status.downlink, writer);
   writer.write(status.arrival_links);
@@ -95,14 +92,14 @@ void encode_link_status(const ListenerStatus& status, ByteWriter& writer) {
 
 ListenerStatus decode_link_status(ByteReader& reader) {
   const unsigned flags = reader.read<std::uint8_t>();
-  return {read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0),
+  return {read_downlink_values(reader, (flags & kIsCongested) != 0, (flags & kHasCopyStandby) != 0,
+                               (flags & kIsContended) != 0),
           reader.read<LinkMask>()};
 }
 
 void encode_feedback(const Feedback& feedback, ByteWriter& writer) {
   writer.write(feedback.largest_number);
   writer.write_varint(std::uint64_t{feedback.missing_mask} << (kArrivalCountBits + 1) |
-                      select_bit(feedback.lacks_pair_slack, 1 << kArrivalCountBits) |
                       feedback.arrivals.size());
   for (const ArrivalReport& arrival : feedback.arrivals) {
     writer.write(arrival.number_offset);
@@ -122,7 +119,6 @@ Feedback decode_feedback(ByteReader& reader, std::uint64_t mask) {
   Feedback feedback{.largest_number = reader.read<std::uint16_t>()};
   const std::uint64_t mask_and_count = reader.read_varint();
   feedback.missing_mask = static_cast<std::uint32_t>(mask_and_count >> (kArrivalCountBits + 1));
-  feedback.lacks_pair_slack = (mask_and_count & 1 << kArrivalCountBits) != 0;
   const std::size_t arrival_count = mask_and_count % (1 << kArrivalCountBits);
   while (reader.is_valid() && feedback.arrivals.size() < arrival_count) {
     feedback.arrivals.push_back({.number_offset = reader.read<std::uint8_t>(),
@@ -250,9 +246,7 @@ std::optional<RealtimePayload> decode_realtime_payload(ByteView encoded) {
   payload->requests_feedback = has_field(kRequestsFeedback);
   payload->precedes_pair = has_field(kPrecedesPair);
   payload->is_urgent = has_field(kIsUrgent);
-  payload->allows_deferral = has_field(kAllowsDeferral);
   payload->requests_challenge = has_field(kRequestsChallenge);
-  payload->ends_talkspurt = has_field(kEndsTalkspurt);
   payload->closes_connection = has_field(kClosesConnection);
   payload->has_full_sequences = has_field(kHasFullSequences);
   payload->requests_clock_report = has_field(kRequestsClockReport);

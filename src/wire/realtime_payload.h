@@ -69,8 +69,6 @@ struct Feedback {
   /// What the receiver subtracts from deadlines, in whole milliseconds. 0 stands for the usual
   /// margin, which the sender can compute.
   Duration deadline_margin{};
-  /// A frame since the last feedback would have been late had it waited for its successor.
-  bool lacks_pair_slack = false;
   std::optional<ListenerStatus> link_status;
   /// The least time that a frame since the last feedback had left, as if it had not waited for its
   /// packet. Whole milliseconds from 0 to 255 on the wire.
@@ -109,12 +107,8 @@ struct RealtimePayload {
   /// The sender doubts its paths, so replies should not all take one route. With feedback, also
   /// says that a frame is overdue.
   bool is_urgent = false;
-  /// The response to `challenge` may be deferred so that it shares a packet with others.
-  bool allows_deferral = false;
   /// The sender hears nothing and asks to be challenged.
   bool requests_challenge = false;
-  /// The sender has stopped submitting frames.
-  bool ends_talkspurt = false;
   /// The frame after the last of `frames` will wait for its successor, and share its packet.
   bool precedes_pair = false;
   bool closes_connection = false;

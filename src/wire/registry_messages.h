@@ -26,6 +26,9 @@ enum class RegistryDatagramType : std::uint8_t {
 
 /// A version is `generation * kVersionsPerGeneration + sequence`, which is readable in decimal.
 inline constexpr std::uint64_t kVersionsPerGeneration = 1'000'000;
+/// The highest generation that a device derives from its wall clock. Versions stay below 2^53, so
+/// that every JSON reader gets them exactly.
+inline constexpr std::uint64_t kMaxClockGeneration = 9'000'000'000;
 inline constexpr std::size_t kMaxRecordContentSize = 640;
 inline constexpr std::size_t kMaxRecordCertificateSize = 255;
 /// Keeps every registry datagram within the minimum IPv6 MTU.

@@ -7,6 +7,9 @@
 namespace roamlink {
 namespace {
 
+constexpr std::uint8_t kBaseRttMarker = 0xfe;
+constexpr Duration kBaseRttUnit = std::chrono::milliseconds(8);
+
 enum MessageType : std::uint8_t {
   kBindRequest = 0x68,
   kBindResponse = 0x69,
@@ -100,6 +103,10 @@ void encode_bind_request(const BindRequest& request, ByteWriter& writer) {
   writer.write(request.cookie, kAddressCookieSize);
   writer.write(request.route_proof, kRouteProofSize);
   if (!request.route_update.empty()) writer.write_sized_bytes(request.route_update);
+  if (request.base_rtt > kMinReportedBaseRtt) {
+    writer.write(kBaseRttMarker);
+    writer.write(std::min<std::int64_t>(request.base_rtt / kBaseRttUnit, UINT8_MAX), 1);
+  }
   writer.write_bytes(request.certificate);
   write_padding(request.padding_size, writer);
 }
@@ -116,8 +123,12 @@ BindRequest decode_bind_request(ByteReader& reader) {
                       .features = features,
                       .link_rank = rank};
   if (has_update) request.route_update = reader.read_sized_bytes(kMaxDatagramSize);
-  // A certificate starts with its version, which is not 0.
-  const ByteView trailer = reader.read_remaining();
+  // A certificate starts with its version, which is neither 0 nor `kBaseRttMarker`.
+  ByteView trailer = reader.read_remaining();
+  if (trailer.size() >= 2 && trailer.front() == kBaseRttMarker) {
+    request.base_rtt = std::max<Duration>(trailer[1] * kBaseRttUnit, kMinReportedBaseRtt);
+    trailer = trailer.subspan(2);
+  }
   if (!trailer.empty() && trailer.front() != 0) {
     request.certificate = trailer;
   } else {

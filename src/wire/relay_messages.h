@@ -24,9 +24,6 @@ inline constexpr std::size_t kRelayTagSize = 5;
 /// How long after a proof media may be forwarded to an address. It must stop 5 s after the address
 /// changes owner; the rest is for the transit of the last proof and of the last packet.
 inline constexpr Duration kMediaLeaseDuration = std::chrono::milliseconds(4700);
-/// The same for media with `ForwardRequest::needs_recent_proof`. With the transit of the proof and
-/// the time for which a relay holds media, it stays within the 300 ms that media may go unanswered.
-inline constexpr Duration kRecentProofAge = std::chrono::milliseconds(150);
 inline constexpr std::size_t kRouteProofSize = 5;
 /// As `BindRequest::certificate`, makes the relay forget the certificate of a device that stops.
 inline constexpr std::array<std::uint8_t, 1> kWithdrawnCertificate{0xff};
@@ -47,6 +44,9 @@ struct ForwardRequest {
 };
 
 /// With a valid cookie, binds a link to the source address. Otherwise asks for a cookie.
+/// A relay needs no more exact value of a shorter RTT, so that takes no bytes.
+inline constexpr std::chrono::milliseconds kMinReportedBaseRtt{120};
+
 struct BindRequest {
   DeviceId device{};
   LinkId link{};
@@ -61,6 +61,9 @@ struct BindRequest {
   std::uint64_t features = 0;  ///< The device's; see wire/features.h.
   /// 0 is the preferred link, 1 the standby, 2 another link and 3 a last resort.
   std::uint8_t link_rank = 0;
+  /// Of this binding; see `LeaseRtt`. The encoder rounds it down to a multiple of 8 ms, from
+  /// `kMinReportedBaseRtt` to 2,040 ms.
+  Duration base_rtt = kMinReportedBaseRtt;
 };
 
 enum class BindStatus : std::uint8_t {

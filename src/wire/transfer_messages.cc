@@ -193,6 +193,14 @@ void read_body(ByteReader& reader, OfferPart& message) {
   }
 }
 
+void write_body(const SenderPause& message, ByteWriter& writer) {
+  writer.write(message.duration_ms);
+}
+
+void read_body(ByteReader& reader, SenderPause& message) {
+  message.duration_ms = reader.read<std::uint16_t>();
+}
+
 /// Reads the alternative whose index is `type`.
 template <std::size_t Index = 0>
 std::optional<TransferMessage> read_message(std::size_t type, ByteReader& reader) {

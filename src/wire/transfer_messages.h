@@ -165,11 +165,18 @@ struct OfferPart {
   friend bool operator==(const OfferPart&, const OfferPart&) = default;
 };
 
+/// The receiver asks for no file bytes, because other senders have their turn.
+struct SenderPause {
+  std::uint16_t duration_ms = 0;  ///< Replaces that of an earlier pause, which 0 ends.
+
+  friend bool operator==(const SenderPause&, const SenderPause&) = default;
+};
+
 /// The payload of a packet in PacketSpace::kTransferControl. The index is the type on the wire.
 using TransferMessage =
     std::variant<PacketAcknowledgement, TransferOffer, TransferAcceptance, TransferQuery,
                  TransferProgress, TransferRejection, TransferAbort, AbortConfirmation, RecordQuery,
-                 RecordReply, OfferPart>;
+                 RecordReply, OfferPart, SenderPause>;
 
 /// Returns `message`, or the parts of an offer whose name exceeds `kNamePartSize`.
 [[nodiscard]] std::vector<TransferMessage> split_message(TransferMessage message);

@@ -20,7 +20,7 @@ class OnsetSink final : public AudioSink {
   explicit OnsetSink(std::optional<Duration>& onset) : onset_(onset) {}
 
   Result<PlaybackBlock> wait_for_block() override {
-    return PlaybackBlock{kSubmitTime + elapsed_, kFrameSampleCount};
+    return PlaybackBlock{{kSubmitTime + elapsed_}, kFrameSampleCount};
   }
 
   Result<void> write_block(std::span<const float> samples) override {
@@ -46,7 +46,8 @@ TEST(AudioEngineTest, PlaysTheCopyWithTheShortestDeadline) {
   std::promise<void> has_ended;
   const std::future<void> end = has_ended.get_future();
   AudioEngine engine({}, {std::make_unique<OnsetSink>(onset)},
-                     {.handle_error = [&](const Error& /*error*/) { has_ended.set_value(); }});
+                     {.handle_error = [&](const Error& /*error*/) { has_ended.set_value(); },
+                      .handle_report = [](const AudioMixer::Report& /*report*/) {}});
   engine.add_frame({"carol", CallId{1}}, 1000ms, frame);
   engine.add_frame({"carol", CallId{2}}, 110ms, frame);
   engine.start_playback(kSubmitTime);

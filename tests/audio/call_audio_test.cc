@@ -3,32 +3,40 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <cmath>
-#include <condition_variable>
-#include <deque>
 #include <numbers>
+#include <thread>
+
+#include "platform/io/clock.h"
 
 namespace roamlink {
 namespace {
 
 using namespace std::chrono_literals;
 
+const TimePoint kArrivalTime = read_clock();
+
 /// Both directions of a call, which the test reads and writes.
 struct FakePeer {
-  std::mutex mutex;
-  std::condition_variable has_changed;
-  std::deque<Frame> incoming_frames;
   std::vector<Frame> sent_frames;
   std::optional<std::uint32_t> bitrate = 0;
   bool is_rejected = false;
 
-  /// Returns once the session has taken `frames`.
-  void deliver_frames(const std::vector<Frame>& frames) {
-    std::unique_lock lock(mutex);
-    incoming_frames.assign(frames.begin(), frames.end());
-    incoming_frames.push_back({.payload = {0xff}, .speaker = "end"});  // Not Opus, so not played.
-    has_changed.notify_all();
-    has_changed.wait(lock, [this] { return incoming_frames.empty(); });
+  Playout* playout = nullptr;
+  CallId call{};
+
+  /// `peer` is the sender of the frames that have no speaker.
+  void deliver_frames(const std::vector<Frame>& frames, std::string_view peer = "alice") {
+    for (const Frame& frame : frames) {
+      is_rejected |= !playout->handle_frame(call, frame.speaker.empty() ? peer : "",
+                                            {.sequence = frame.sequence,
+                                             .age = frame.age,
+                                             .payload = frame.payload,
+                                             .speaker = frame.speaker,
+                                             .deadline = frame.deadline},
+                                            kArrivalTime);
+    }
   }
 };
 
@@ -38,25 +46,18 @@ class FakeCall final : public AudioCall {
 
   void send_frame(ByteView payload, const FrameOptions& options) override {
     peer_.sent_frames.push_back({.sequence = peer_.sent_frames.size(),
+                                 .age = options.age,
                                  .payload = Bytes(payload.begin(), payload.end()),
                                  .deadline = 1h,
                                  .ends_talkspurt = options.ends_talkspurt});
   }
 
-  std::optional<Frame> receive_frame(Duration timeout) override {
-    std::unique_lock lock(peer_.mutex);
-    if (!peer_.has_changed.wait_for(lock, timeout / 10,
-                                    [this] { return !peer_.incoming_frames.empty(); })) {
-      return std::nullopt;
-    }
-    Frame frame = std::move(peer_.incoming_frames.front());
-    peer_.incoming_frames.pop_front();
-    peer_.has_changed.notify_all();
-    return frame;
-  }
-
   std::optional<std::uint32_t> get_target_bitrate() override { return peer_.bitrate; }
-  void reject_format() override { peer_.is_rejected = true; }
+  bool attach_playout(Playout& playout) override {
+    peer_.playout = &playout;
+    return true;
+  }
+  void detach_playout(Playout& /*playout*/) override { peer_.playout = nullptr; }
 
  private:
   FakePeer& peer_;
@@ -66,6 +67,7 @@ std::unique_ptr<CallAudio> create_audio(const std::vector<FakePeer*>& peers,
                                         std::uint32_t sample_rate = kSampleRate) {
   std::unique_ptr<CallAudio> audio = CallAudio::create({sample_rate}).value();
   for (std::size_t index = 0; index < peers.size(); ++index) {
+    peers[index]->call = CallId{index};
     EXPECT_TRUE(audio->add_call(CallId{index}, std::make_unique<FakeCall>(*peers[index]), {}));
   }
   return audio;
@@ -118,6 +120,22 @@ TEST(CallAudioTest, SendsARecordingInRealTime) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 9 * kFrameDuration);
 }
 
+TEST(CallAudioTest, SendsAMicrophonesBacklogWithItsAge) {
+  // The test's own thread may be descheduled between its reading of the clock and the session's.
+  Duration max_age{};
+  for (int attempt = 0; attempt < 10 && max_age < 150ms; ++attempt) {
+    FakePeer peer;
+    const auto audio = create_audio({&peer});
+    const TimePoint start_time = read_clock();
+    audio->write_samples(std::vector<std::int16_t>(kFrameSampleCount));
+    std::this_thread::sleep_for(200ms);
+    audio->write_samples(std::vector<std::int16_t>(
+        std::chrono::floor<SampleCount>(read_clock() - start_time).count()));
+    max_age = peer.sent_frames.at(1).age;
+  }
+  EXPECT_GE(max_age, 150ms);
+}
+
 TEST(CallAudioTest, EncodesAtTheLowestTargetOfTheCallsThatItSendsTo) {
   FakePeer fixed;
   FakePeer elastic{.bitrate = 12'000};
@@ -142,12 +160,51 @@ TEST(CallAudioTest, ListsTheSpeakersOfItsCurrentCalls) {
   audio->write_samples(std::vector<std::int16_t>(kFrameSampleCount));
   Frame frame = group.sent_frames.at(0);
   first.deliver_frames({frame});
-  second.deliver_frames({frame});  // Equal frames of two unnamed devices are no copies.
+  second.deliver_frames({frame}, "carol");  // Equal frames of two devices are no copies.
   frame.speaker = "bob";
   group.deliver_frames({frame});
   audio->remove_call(CallId{1});
   EXPECT_THAT(audio->list_speakers(), testing::UnorderedElementsAre(AudioSpeaker{CallId{0}, "bob"},
                                                                     AudioSpeaker{CallId{2}, ""}));
+}
+
+TEST(CallAudioTest, PlaysOneCopyOfAFrameOnAGroupCallAndACallOfTwo) {
+  FakePeer group;
+  FakePeer peer;
+  const auto audio = create_audio({&group, &peer});
+  audio->write_samples(std::vector<std::int16_t>(kFrameSampleCount));
+  Frame frame = group.sent_frames.at(0);
+  frame.speaker = "alice";
+  group.deliver_frames({frame});
+  peer.deliver_frames(peer.sent_frames, "alice");
+  EXPECT_THAT(audio->list_speakers(), testing::ElementsAre(AudioSpeaker{CallId{0}, "alice"}));
+}
+
+TEST(CallAudioTest, PlaysAMemberAtOnceThatReturnsWithOpus) {
+  FakePeer group;
+  const auto audio = create_audio({&group});
+  audio->write_samples(std::vector<std::int16_t>(kFrameSampleCount));
+  Frame frame = group.sent_frames.at(0);
+  frame.speaker = "bob";
+  group.deliver_frames(std::vector(5, Frame{.payload = {0xff}, .speaker = "bob"}));
+  group.playout->handle_disconnection(group.call, "bob");
+  group.deliver_frames({frame});
+  EXPECT_THAT(audio->list_speakers(), testing::ElementsAre(AudioSpeaker{CallId{0}, "bob"}));
+}
+
+TEST(CallAudioTest, ARecordingBlocksNeitherLiveSamplesNorTheEndOfATalkspurt) {
+  FakePeer peer;
+  const auto audio = create_audio({&peer});
+  std::atomic<bool> has_ended = false;
+  const std::jthread writer([&] {
+    audio->write_samples(std::vector<std::int16_t>(100 * kFrameSampleCount));
+    has_ended = true;
+  });
+  std::this_thread::sleep_for(100ms);
+  audio->write_samples(std::vector<std::int16_t>(kFrameSampleCount));
+  audio->end_talkspurt();
+  std::this_thread::sleep_for(20ms);
+  EXPECT_FALSE(has_ended);
 }
 
 TEST(CallAudioTest, RejectsAnotherFormatExceptInAGroup) {

@@ -65,6 +65,41 @@ TEST(FrameFormatTest, PlaysNoPacketOfInterleavedRtpStreams) {
   }
 }
 
+Bytes create_mixer_packet(unsigned source_count, std::uint8_t payload_type, std::uint16_t index) {
+  Bytes packet(177 + 4 * source_count, 0x55);
+  ByteWriter writer(packet);
+  writer.write(0x90U | source_count, 1);
+  writer.write(payload_type);
+  writer.write(index);
+  writer.write(index * 160U);
+  for (unsigned count = 0; count <= source_count; ++count) writer.write(count);
+  writer.write(0xbede'0001U);
+  return packet;
+}
+
+TEST(FrameFormatTest, PlaysNoRtpWithAnExtensionAndAnyCountOfContributingSources) {
+  for (unsigned source_count = 0; source_count < 16; ++source_count) {
+    for (const std::uint8_t payload_type : {0, 1, 2, 8, 111}) {
+      FrameFormatChecker checker;
+      for (std::uint16_t index = 0; index < 40; ++index) {
+        ASSERT_FALSE(checker.check_frame(create_mixer_packet(source_count, payload_type, index)))
+            << source_count;
+      }
+      EXPECT_TRUE(checker.get_foreign_format());
+    }
+  }
+}
+
+TEST(FrameFormatTest, PlaysASpeakerThatChangesToOpus) {
+  FrameFormatChecker checker;
+  for (std::uint16_t index = 0; index < 25; ++index) {
+    EXPECT_FALSE(checker.check_frame(create_mixer_packet(0, 0, index)));
+  }
+  const Bytes packet = SpeechEncoder().encode_frame(std::vector<float>(kFrameSampleCount), 32'000);
+  for (int count = 1; count <= 20; ++count) EXPECT_EQ(checker.check_frame(packet), count >= 16);
+  EXPECT_FALSE(checker.get_foreign_format());
+}
+
 TEST(FrameFormatTest, RefusesRandomBytesWithinASecondAndPlaysAlmostNone) {
   std::mt19937 random(4);
   int played_count = 0;

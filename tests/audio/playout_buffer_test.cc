@@ -51,7 +51,7 @@ std::vector<float> play_tone(int frame_count, const std::function<FrameTiming(in
       }
     }
     std::vector<float> block(5 * kSamplesPerMillisecond);
-    buffer.mix_samples(now, block, deadline_margin);
+    buffer.mix_samples({.start_time = now, .deadline_margin = deadline_margin}, block);
     for (auto start = block.begin(); start != block.end(); start += kSamplesPerMillisecond) {
       peaks.push_back(*std::max_element(start, start + kSamplesPerMillisecond));
     }
@@ -145,7 +145,7 @@ TEST_P(ClockDriftTest, NeitherSkipsNorConcealsAFrame) {
       ++index;
     }
     output.resize(output.size() + kFrameSampleCount / 2);
-    buffer.mix_samples(now, std::span(output).last(kFrameSampleCount / 2));
+    buffer.mix_samples({now}, std::span(output).last(kFrameSampleCount / 2));
   }
   // The count of half periods shows that every frame was played once, and none was added.
   int half_period_count = 0;

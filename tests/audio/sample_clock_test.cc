@@ -31,7 +31,8 @@ TEST(SampleClockTest, FollowsAFastAndASlowDevice) {
 }
 
 TEST(SampleClockTest, ReturnsToTheCurrentTimeAfterAPause) {
-  for (const auto& [pause, block_count] : {std::pair(71ms, 1), std::pair(50ms, 28)}) {
+  for (const auto& [pause, block_count] :
+       {std::pair(71ms, 1), std::pair(50ms, 2), std::pair(8ms, 24)}) {
     SampleClock clock(kMaxLag);
     clock.date_block(10ms, kStartTime);
     TimePoint time;

@@ -112,11 +112,36 @@ def test_call_in_another_format_ends(alice, bob, open_endpoint):
     call = caller.open_call("bob", deadline_s=2)
     session = audio.AudioSession(callee)
     session.add_call(callee.get_call(wait_for_event(callee, events.IncomingCall).call))
-    for _ in range(10):
+    for _ in range(4):  # The last of these ends the call, so a fifth could not be sent.
         call.send_frame(b"\xff")
     assert wait_for_event(caller, events.CallClosed).reason == "unsupported_format"
     with pytest.raises(ValueError, match="another Endpoint"):
         session.add_call(call)
+
+
+def test_frames_that_expire_before_they_are_read_count_as_late(alice, bob, open_endpoint):
+    caller, callee = open_endpoint(alice), open_endpoint(bob)
+    speaker, listener = audio.AudioSession(caller), audio.AudioSession(callee)
+    speaker.add_call(caller.open_group_call(["bob"], **CALL_OPTIONS))
+    call = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
+    listener.add_call(call)
+    speaker.write_samples(create_tone(400, 1))
+    time.sleep(1.1)
+    delivered_count = call.get_stats().delivered_frame_count
+    late_count = call.get_stats().late_copy_count
+    assert delivered_count > 0
+    assert not any(listener.read_samples(960))
+    assert call.get_stats().late_copy_count == late_count + delivered_count
+
+
+def test_calls_add_no_thread(alice, open_endpoint):
+    """A thread could take the application's signals, and thousands would starve the calls."""
+    endpoint = open_endpoint(alice)
+    session = audio.AudioSession(endpoint)
+    thread_paths = set(Path("/proc/self/task").iterdir())
+    for _ in range(8):
+        session.add_call(endpoint.open_call("bob"))
+    assert len(set(Path("/proc/self/task").iterdir()) - thread_paths) == 0
 
 
 def test_session_outlives_its_endpoint(alice):
@@ -163,6 +188,14 @@ def test_announcement_example_is_recorded(alice, bob, tmp_path):
     process.close_stdin()
     process.wait_for_success()
     assert 0.7 < measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) < 1.8
+
+
+def test_announcement_example_fails_if_it_is_declined(alice, bob):
+    bob.start_up("--allow-caller=carol")
+    process = alice.start_application(BUILD_DIRECTORY / "examples/announce", "bob")
+    process.write_stdin(create_tone(400, 1.5, 16_000).tobytes())
+    process.close_stdin()
+    assert process.wait_for_exit() == 1
 
 
 def test_library_exports_exactly_the_header():

@@ -389,3 +389,13 @@ def test_link_whose_socket_is_refused_is_not_added(alice, callee, caplog):
         answered = callee.get_call(wait_for_event(callee, events.IncomingCall).call)
         exchange_frame(call, answered, b"over the remaining link")
         assert {path.link for path in caller.list_paths("bob")} == {"lte"}
+
+
+def test_add_link_after_close_fails_as_closed(alice):
+    endpoint = roamlink.Endpoint(
+        alice.state_directory, discovers_links=False, bind_socket=lambda _name, _socket: None
+    )
+    endpoint.close()
+    with pytest.raises(roamlink.RoamlinkError) as failure:
+        endpoint.add_link("lo", "wifi", addresses=["127.0.0.1:0"])
+    assert failure.value.status == roamlink.Status.CLOSED

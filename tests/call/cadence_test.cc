@@ -5,19 +5,11 @@
 namespace roamlink {
 namespace {
 
-TEST(CadenceTest, PairsDelayTheOverdueTimeByOneFrameOnly) {
+TEST(CadenceTest, PackedFramesDoNotChangeTheInterval) {
   Cadence cadence;
   TimePoint now{100s};
   for (int index = 0; index < 50; ++index) cadence.record_frame(true, now += 20ms);
   EXPECT_LE(cadence.get_overdue_time({}), now + 21ms);
-
-  cadence.record_frame(true, now += 20ms, {}, /*precedes_pair=*/true);
-  EXPECT_GE(cadence.get_overdue_time({}), now + 40ms);
-  now += 40ms;
-  cadence.record_frame(true, now, 20ms);
-  cadence.record_frame(true, now, {}, /*precedes_pair=*/true);
-  EXPECT_GE(cadence.get_overdue_time({}), now + 40ms);
-  EXPECT_LE(cadence.get_overdue_time({}), now + 41ms);
 
   now += 40ms;
   cadence.record_frame(true, now, 20ms);

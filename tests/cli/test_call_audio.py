@@ -30,6 +30,15 @@ def test_files_play_in_both_directions(alice, bob, tmp_path, name, sample_rate, 
     assert measure_tone_duration_s(output, 400) == 0
 
 
+def test_call_is_recorded_on_a_system_that_was_suspended(alice, bob, tmp_path):
+    bob.start_up("--input", write_tone(tmp_path / "answer.wav", 1000, 1))
+    output = tmp_path / "output.wav"
+    shift_boot_clock = ["unshare", "--time", "--kill-child", "--boottime=3600"]
+    command = [find_program("roamlink"), "call", "bob", "--duration=1.5", f"--output={output}"]
+    alice.start_application(*shift_boot_clock, *command).wait_for_success()
+    assert measure_tone_duration_s(output, 1000) > 0.5
+
+
 def test_callee_learns_the_priority(alice, bob):
     up = bob.start_up()
     alice.run_command("call", "bob", "--silent", "--duration=0.1", "--priority=high")

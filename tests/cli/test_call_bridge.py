@@ -258,12 +258,22 @@ def test_bridge_without_up_forwards_no_frame_of_an_unlisted_device(
     at_alice_up.wait_for_delivery(at_bob, b"from alice")
 
 
-def test_bridge_call_to_a_bridge_without_up_fails(alice, bob, near, far):
-    """bob sends only on his own call, so a success would hide a one-way call."""
-    alice.start_up()
-    bob.start_call("alice", far.option)
-    call = alice.run_command("call", "bob", near.option, expected_status=1)
-    assert call.get_events("call_closed")[0]["reason"] == "declined"
+@pytest.mark.parametrize("has_up", [True, False])
+def test_bridge_without_up_answers_its_peer_in_both_directions_once(alice, bob, near, far, has_up):
+    up = alice.start_up()
+    if not has_up:
+        up.terminate()
+    bob.start_command("call", "alice", far.option)
+    time.sleep(1)  # Without `up` at alice, no event shows that bob is calling.
+    alice.start_call("bob", near.option)
+    for source, destination in [(near, far), (far, near)]:
+        source.wait_for_delivery(destination, b"first")
+        for index in range(25):
+            source.send_frame(f"frame {index}".encode())
+            time.sleep(0.02)
+        frames = [frame for frame in destination.receive_frames(0.3) if frame != b"first"]
+        assert frames
+        assert len(frames) == len(set(frames))
 
 
 @pytest.mark.parametrize("other_members", [[], ["nobody"]])

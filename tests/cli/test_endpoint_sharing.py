@@ -80,7 +80,7 @@ def test_malformed_control_messages_leave_up_running(alice, monkeypatch):
 def test_control_request_with_invalid_number_is_refused(alice, monkeypatch, value):
     alice.start_up()
     monkeypatch.chdir(alice.state_directory)
-    body = b"\xa4gversion\x02gcommandnsend_mtu_probekpacket_size\x01dlink" + value
+    body = b"\xa4gversion\x03gcommandnsend_mtu_probekpacket_size\x01dlink" + value
     with socket.socket(socket.AF_UNIX) as client:
         client.settimeout(20)
         client.connect("control.sock")

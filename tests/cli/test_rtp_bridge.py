@@ -1,8 +1,12 @@
 """The streams and the safe defaults of `--rtp-bridge`. tests/lab has the real RTP programs."""
 
+import contextlib
 import itertools
 import socket
 import struct
+import threading
+import time
+from pathlib import Path
 
 import pytest
 
@@ -27,22 +31,51 @@ def receive_headers(console, count):
     return [HEADER.unpack_from(datagram) for datagram in datagrams]
 
 
+@contextlib.contextmanager
+def measure_stalls(process_id):
+    """Yield the seconds that each thread of the process, and the whole machine, could not run."""
+    stalls_s = {"machine": 0.0}
+    stop_event = threading.Event()
+
+    def take_samples():
+        sample_time = time.monotonic()
+        while not stop_event.wait(0.01):
+            for path in Path(f"/proc/{process_id}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    stalls_s[path] = int((path / "schedstat").read_text().split()[1]) / 1e9
+            previous_time, sample_time = sample_time, time.monotonic()
+            if sample_time - previous_time > 0.05:
+                stalls_s["machine"] += sample_time - previous_time
+
+    thread = threading.Thread(target=take_samples)
+    thread.start()
+    try:
+        yield stalls_s
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 def test_successive_calls_continue_one_stream(alice, bob, console):
     up = bob.start_up(console.option, "--rtp-streams=1", "--rtp-payload-type=100")
     headers = []
-    for count in (1, 2):
-        alice.run_command("call", "bob", "--silent", "--duration=0.5")
-        wait_until(lambda count=count: len(up.get_events("call_closed")) == count, "the hang-up")
-        headers += map(HEADER.unpack_from, console.receive_frames(0.5))
+    with measure_stalls(up.get_system_process().pid) as stalls_s:
+        for count in (1, 2):
+            alice.run_command("call", "bob", "--silent", "--duration=0.5")
+            wait_until(lambda count=count: len(up.get_events("call_closed")) == count, "the end")
+            headers += map(HEADER.unpack_from, console.receive_frames(0.5))
     versions, types, sequences, timestamps, ssrcs = map(list, zip(*headers, strict=True))
     assert set(versions) == {0x80}
     assert set(ssrcs) == {event["ssrc"] for event in up.get_events("rtp_stream")}
     assert len(set(ssrcs)) == 1
     assert (types[0], types.count(0x80 | 100), types.count(100)) == (0x80 | 100, 2, len(types) - 2)
     assert {(second - first) % 2**16 for first, second in itertools.pairwise(sequences)} == {1}
-    steps = sorted((second - first) % 2**32 for first, second in itertools.pairwise(timestamps))
-    assert set(steps[:-1]) == {960}
-    assert steps[-1] > 24_000
+    steps = [(second - first) % 2**32 for first, second in itertools.pairwise(timestamps)]
+    assert steps.pop(types.index(0x80 | 100, 1) - 1) > 24_000
+    # Only a stall of over 140 ms omits packets, and at most those of its own duration.
+    gaps = [step for step in steps if step != 960]
+    assert all(gap % 960 == 0 and gap >= 8 * 960 for gap in gaps)
+    assert sum(gap - 2 * 960 for gap in gaps) / 48_000 <= sum(stalls_s.values())
 
 
 def test_call_is_declined_while_every_stream_has_one(alice, bob, carol, console):

@@ -39,8 +39,9 @@ struct ModelPhone {
   Duration link_delay = 25ms;
   QueueFunction uplink_queue = make_constant_queue({});
   QueueFunction downlink_queue = make_constant_queue({});
-  /// If set, the phone gets a reference with an error bound of 1 ms and this error at each probe.
+  /// If set, the phone gets a reference with this error at each probe.
   std::optional<Duration> reference_error;
+  Duration max_reference_error = 1ms;
   std::uint64_t link_route = 0;
   Duration lowest_rtt = Duration::max();
   LinkDelays delays;
@@ -145,8 +146,8 @@ class CallModel {
            index < first_index + 3 && pool_kind_ != PoolKind::kAbsent && is_pool_reachable; ++index)
         probe_server(*phone, index);
       if (phone->reference_error) {
-        std::ignore = phone->clock.set_reference(time_ + *phone->reference_error, 1ms,
-                                                 phone->read_clock(time_));
+        std::ignore = phone->clock.set_reference(
+            time_ + *phone->reference_error, phone->max_reference_error, phone->read_clock(time_));
       }
     }
   }

@@ -296,6 +296,55 @@ TEST_P(DeadlineTest, ReferencesAtBothEndsMakeTheDeadlineExactOnAnyRoute) {
   }
 }
 
+TEST_P(DeadlineTest, HonestReferencesMakeNoFrameLateWithAnyErrorBoundAndDelays) {
+  SeededRandom random(9);
+  const auto draw_duration = [&](Duration max) {
+    return max * static_cast<int>(random() % 101) / 100;
+  };
+  for (const Duration max_error : {1ms, 10ms, 25ms, 50ms, 1000ms}) {
+    for (int run = 0; run < 20; ++run) {
+      CallModel model(GetParam());
+      model.speaker.link_delay = model.listener.link_delay = draw_duration(25ms);
+      for (ModelPhone* phone : {&model.speaker, &model.listener}) {
+        phone->max_reference_error = max_error;
+        phone->reference_error = draw_duration(2 * max_error) - max_error;
+      }
+      for (int phase = 0; phase < 6; ++phase) {
+        model.speaker.uplink_queue = make_constant_queue(60ms + draw_duration(100ms));
+        model.listener.uplink_queue = make_constant_queue(draw_duration(40ms));
+        ASSERT_EQ(model.run_call(5s).late_count, 0)
+            << max_error / 1ms << " " << run << " " << phase;
+      }
+    }
+  }
+}
+
+TEST_P(DeadlineTest, DecreaseOfTheDelayKeepsTheReferences) {
+  CallModel model(GetParam());
+  model.speaker.link_delay = model.listener.link_delay = 3ms;
+  model.speaker.reference_error = model.listener.reference_error = 0ms;
+  for (const Duration queue : {135ms, 115ms}) {
+    model.speaker.uplink_queue = make_constant_queue(queue);
+    EXPECT_EQ(model.run_call(9s).late_count, 0) << queue / 1ms;
+  }
+  model.speaker.uplink_queue = make_constant_queue(88ms);
+  model.run_call(300ms);
+  EXPECT_EQ(model.run_call(5s).dropped_count, 0);
+}
+
+TEST_P(DeadlineTest, HiddenStepBesideReferencesMakesNoFrameLateAndIsNoConflict) {
+  for (const Duration step : {40ms, 300ms}) {
+    CallModel model(GetParam());
+    model.speaker.reference_error = model.listener.reference_error = 0ms;
+    model.run_call(9s);
+    model.speaker.offset += step;
+    model.run_call(20ms);
+    model.speaker.uplink_queue = make_constant_queue(70ms);
+    EXPECT_EQ(model.run_call(100ms).late_count, 0) << step / 1ms;
+    EXPECT_EQ(model.listener.clock.get_reference_conflict_count(), 0U);
+  }
+}
+
 TEST_P(DeadlineTest, ReferencesMakeMostOfTheMarginUsable) {
   for (const bool has_references : {false, true}) {
     CallModel model(GetParam());

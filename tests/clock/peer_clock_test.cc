@@ -7,13 +7,12 @@ namespace {
 
 /// A connection without servers to a peer whose clock has an offset.
 struct ClockPair {
-  bool is_strict = false;
   Duration offset = -12345678ms;
   TimePoint now{1000s};
   std::uint64_t inbound_route = 0;
   DeviceClock device;
   Duration min_delay{};
-  PeerClock clock{device, now - 200ms, is_strict};
+  PeerClock clock{device, now - 200ms};
 
   PeerTime receive_packet(Duration delay) {
     return clock.record_inbound(
@@ -250,8 +249,8 @@ TEST(PeerClockTest, ShortReportedQueueGivesNoDirectionToALongerOne) {
   EXPECT_GE(pair.measure_max_age(98ms), 98ms);
 }
 
-TEST(StrictPeerClockTest, QueueThatMovesToTheInboundDirectionMakesNoFrameLate) {
-  ClockPair pair{.is_strict = true};
+TEST(PeerClockTest, QueueThatMovesToTheInboundDirectionMakesNoFrameLate) {
+  ClockPair pair;
   const RouteBaseline baseline{
       .max_base_delay = 50ms, .may_be_shorter = false, .max_outbound_excess = 200ms};
   pair.receive_packet(80ms);
@@ -260,8 +259,16 @@ TEST(StrictPeerClockTest, QueueThatMovesToTheInboundDirectionMakesNoFrameLate) {
   EXPECT_GE(pair.measure_max_age(112ms), 112ms);
 }
 
-TEST(StrictPeerClockTest, LastingQueuesThatDrainInTurnMakeNoFrameLate) {
-  ClockPair pair{.is_strict = true};
+TEST(PeerClockTest, OneRoundTripThatMatchesAReportedQueueMakesNoFrameLate) {
+  ClockPair pair;
+  const RouteBaseline baseline{
+      .max_base_delay = 49ms, .may_be_shorter = false, .max_outbound_excess = 84ms};
+  pair.exchange_packets(98ms, 89ms, baseline);
+  EXPECT_GE(pair.measure_max_age(112ms), 112ms);
+}
+
+TEST(PeerClockTest, LastingQueuesThatDrainInTurnMakeNoFrameLate) {
+  ClockPair pair;
   const RouteBaseline slow{.route = 1, .max_base_delay = 165ms, .max_inbound_excess = 50ms};
   const RouteBaseline fast{.route = 2, .max_base_delay = 46ms, .max_inbound_excess = 296ms};
   pair.exchange_packets(46ms, 340ms, fast);
@@ -275,8 +282,8 @@ TEST(StrictPeerClockTest, LastingQueuesThatDrainInTurnMakeNoFrameLate) {
   }
 }
 
-TEST(StrictPeerClockTest, StepThatOneRouteShowsLimitsEveryRouteUntilARoundTrip) {
-  ClockPair pair{.is_strict = true};
+TEST(PeerClockTest, StepThatOneRouteShowsLimitsEveryRouteUntilARoundTrip) {
+  ClockPair pair;
   pair.exchange_packets(40ms, 40ms, {.route = 1});
   pair.exchange_packets(65ms, 65ms, {.route = 2});
   pair.offset += 35ms;
@@ -287,9 +294,9 @@ TEST(StrictPeerClockTest, StepThatOneRouteShowsLimitsEveryRouteUntilARoundTrip) 
   EXPECT_LE(pair.measure_max_age(40ms), 60ms);
 }
 
-TEST(StrictPeerClockTest, PacketThatBeatsTheLinksOfANewRouteNeedsARoundTrip) {
+TEST(PeerClockTest, PacketThatBeatsTheLinksOfANewRouteNeedsARoundTrip) {
   for (const Duration step : {0ms, 70ms}) {
-    ClockPair pair{.is_strict = true};
+    ClockPair pair;
     pair.exchange_packets(27ms, 27ms);
     pair.offset += step;
     pair.inbound_route = 7;
@@ -299,16 +306,16 @@ TEST(StrictPeerClockTest, PacketThatBeatsTheLinksOfANewRouteNeedsARoundTrip) {
   }
 }
 
-TEST(StrictPeerClockTest, OutboundQueueInTheFirstRoundTripIsNoDelayOfADirectPath) {
-  ClockPair pair{.is_strict = true};
+TEST(PeerClockTest, OutboundQueueInTheFirstRoundTripIsNoDelayOfADirectPath) {
+  ClockPair pair;
   const RouteBaseline relayed{.route = 1, .max_base_delay = 78ms, .may_be_shorter = false};
   pair.exchange_packets(78ms, 78ms, relayed);
   pair.exchange_packets(187ms, 51ms, {.max_base_delay = 78ms, .max_outbound_excess = 136ms});
   EXPECT_LE(pair.measure_max_age(51ms), 85ms);
 }
 
-TEST(StrictPeerClockTest, SmallStepOnALanMakesNoFrameLate) {
-  ClockPair pair{.is_strict = true};
+TEST(PeerClockTest, SmallStepOnALanMakesNoFrameLate) {
+  ClockPair pair;
   pair.exchange_packets(8ms, 8ms);
   pair.offset += 12ms;
   EXPECT_GE(pair.measure_max_age(8ms), 8ms);

@@ -2,11 +2,6 @@
 # would merge their inline members silently.
 file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/*.h
      ${PROJECT_SOURCE_DIR}/src/*.h ${PROJECT_SOURCE_DIR}/apps/*.h ${PROJECT_SOURCE_DIR}/sim/*.h)
-# A program links one call core, so two of them may define the same name.
-set(core_directory ${PROJECT_SOURCE_DIR}/src/call_core_${ROAMLINK_CALL_CORE})
-file(GLOB_RECURSE core_headers ${core_directory}/*.h)
-list(FILTER headers EXCLUDE REGEX "/src/call_core_[^/]+/")
-list(APPEND headers ${core_headers})
 list(TRANSFORM headers REPLACE "(.+)" "#include \"\\1\"\n")
 list(JOIN headers "" content)
 file(CONFIGURE OUTPUT all_headers.cc CONTENT "${content}")
@@ -14,5 +9,5 @@ file(CONFIGURE OUTPUT all_headers.cc CONTENT "${content}")
 add_library(all_headers OBJECT ${CMAKE_CURRENT_BINARY_DIR}/all_headers.cc)
 set_target_properties(all_headers PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_compile_options(all_headers PRIVATE -O0)
-target_include_directories(all_headers PRIVATE ${PROJECT_SOURCE_DIR} ${core_directory})
+target_include_directories(all_headers PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(all_headers PRIVATE roamlink_daemon)

@@ -63,8 +63,31 @@ TEST_F(RevocationDuringHandshakeTest, CallReachesTheReplacement) {
 }
 
 TEST_F(RevocationDuringHandshakeTest, CallClosesWithoutReplacement) {
-  network.run_for(3s);
+  network.run_for(9500ms);
   EXPECT_THAT(alice.get_events<CallClosedEvent>(), ElementsAre(IsClosedBy(CloseReason::kRevoked)));
+}
+
+TEST_F(RevocationDuringHandshakeTest, CallReachesAReplacementThatAppearsLate) {
+  network.run_for(8s);
+  const Phone& replacement = network.add_phone("bob");
+  network.run_for(1s);
+  EXPECT_THAT(replacement.get_events<IncomingCallEvent>(), SizeIs(1));
+}
+
+TEST_F(RevocationDuringHandshakeTest, CachedCertificateDoesNotRuleOutAReplacement) {
+  network.restart_phone(alice);
+  ASSERT_THAT(alice.core->open_call("bob", {}, network.now), IsOk());
+  network.run_for(10s);
+  EXPECT_THAT(alice.get_events<CallClosedEvent>(),
+              ElementsAre(IsClosedBy(CloseReason::kPeerUnreachable)));
+}
+
+TEST_F(RevocationDuringHandshakeTest, GroupInvitesAReplacementThatAppearsLate) {
+  ASSERT_THAT(alice.core->open_group_call(std::array{std::string("bob")}, {}, network.now), IsOk());
+  network.run_for(60s);
+  const Phone& replacement = network.add_phone("bob");
+  network.run_for(10s);
+  EXPECT_THAT(replacement.get_events<IncomingCallEvent>(), SizeIs(1));
 }
 
 TEST_F(CallLifecycleTest, RevokedDeviceAndItsPeerAreToldWithoutServers) {
@@ -74,7 +97,7 @@ TEST_F(CallLifecycleTest, RevokedDeviceAndItsPeerAreToldWithoutServers) {
   network.run_for(2s);
   for (const auto& [caller, callee] : {std::pair{&alice, "bob"}, {&bob, "alice"}}) {
     ASSERT_THAT(caller->core->open_call(callee, {}, network.now), IsOk());
-    network.run_for(3s);
+    network.run_for(caller == &alice ? 10s : 3s);
     EXPECT_THAT(caller->get_events<CallClosedEvent>(),
                 ElementsAre(IsClosedBy(CloseReason::kRevoked), IsClosedBy(CloseReason::kRevoked)));
   }

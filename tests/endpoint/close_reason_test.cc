@@ -218,6 +218,19 @@ TEST_F(CloseReasonTest, CallOverTheKeysOfARevokedPhoneReachesItsReplacement) {
   EXPECT_THAT(list_close_reasons(alice), IsEmpty());
 }
 
+TEST_F(CloseReasonTest, FileOverTheKeysOfARevokedPhoneReachesItsReplacement) {
+  create_idle_connection();
+  bob.set_connectivity(false);
+  alice.storage.get_file_system().put_file("/map", SparseContent(1, 100));
+  ASSERT_TRUE(alice.core->get_transfers().send_file("bob", "/map", {"map"}, network.now));
+  network.run_for(100ms);
+  network.revoke_phone(bob);
+  const Phone& replacement = network.add_phone("bob");
+  network.run_for(15s);
+  EXPECT_THAT(replacement.get_events<TransferEvent>(),
+              testing::Contains(testing::VariantWith<FileReceivedEvent>(testing::_)));
+}
+
 TEST_F(CloseReasonTest, TransferFromARevokedPhoneStaysSuspendedAfterARestart) {
   create_idle_connection();
   bob.storage.get_file_system().put_file("/map", SparseContent(1, 1 << 30));

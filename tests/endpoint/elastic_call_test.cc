@@ -75,6 +75,33 @@ TEST(ElasticCallTest, TargetFollowsAQueueAndIsReported) {
   EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), IsEmpty());
 }
 
+TEST(ElasticCallTest, QueueToOnePeerSparesTheOtherPeers) {
+  LocalNetwork network({{LinkKind::kWifi, 20ms}});
+  Phone& alice = network.add_phone("alice");
+  Phone& bob = network.add_phone("bob");
+  Phone& carol = network.add_phone("carol");
+  network.start_pool();
+  network.run_for(15s);
+  const CallOptions options{.min_bitrate = 8000, .max_bitrate = 32000};
+  const CallId slow_call = alice.core->open_call("bob", options, network.now).value();
+  const CallId other_call = alice.core->open_call("carol", options, network.now).value();
+  network.run_for(1s);
+  const auto get_bitrate = [&](CallId call) {
+    return alice.core->get_target_bitrate(call, network.now).value();
+  };
+  constexpr int kFrameCount = 400;
+  for (int index = 0; index < kFrameCount; ++index) {
+    for (const CallId call : {slow_call, other_call})
+      ASSERT_TRUE(alice.core->send_frame(call, Bytes(get_bitrate(call) / 400), {}, network.now));
+    if (index >= kFrameCount - 50) bob.pool_delay += 1ms;
+    network.run_for(20ms);
+  }
+  EXPECT_LT(get_bitrate(slow_call), 10000);
+  EXPECT_EQ(get_bitrate(other_call), 32000);
+  network.run_for(200ms);
+  EXPECT_THAT(carol.deliveries, SizeIs(kFrameCount));
+}
+
 TEST(ElasticCallTest, LastingQueueRefusesTheRestOfTheTalkspurtAndCountsIt) {
   ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
   fixture.talk(50);
@@ -91,6 +118,33 @@ TEST(ElasticCallTest, LastingQueueRefusesTheRestOfTheTalkspurtAndCountsIt) {
   fixture.talk(50);
   fixture.network.run_for(200ms);
   EXPECT_EQ(fixture.bob.deliveries.size(), delivery_count + 50);
+}
+
+TEST(ElasticCallTest, TalkspurtThatIsRefusedFromItsFirstFrameRaisesItsOwnEvent) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  for (int index = 0; fixture.alice.get_events<TalkspurtRefusedEvent>().empty(); ++index) {
+    ASSERT_LT(index, 200);
+    fixture.talk(1, 2ms);
+  }
+  fixture.network.run_for(200ms);
+  fixture.talk(1);
+  EXPECT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(2));
+}
+
+TEST(ElasticCallTest, RefusalEndsWhenTheSpeakersLinkGetsANewAddress) {
+  ElasticFixture fixture({{LinkKind::kWifi, 30ms}}, CallPriority::kLow);
+  fixture.talk(50);
+  fixture.talk(70, 1500us);
+  ASSERT_THAT(fixture.alice.get_events<TalkspurtRefusedEvent>(), SizeIs(1));
+  fixture.network.segments[0].delay = 30ms;
+  fixture.talk(25);
+  fixture.alice.host_number += 100;
+  fixture.network.add_link(fixture.alice, LinkId{0});
+  fixture.talk(25);
+  fixture.bob.deliveries.clear();
+  fixture.talk(50);
+  EXPECT_GE(fixture.bob.deliveries.size(), 49);
 }
 
 TEST(ElasticCallTest, OnlyLowPriorityIsRefusedForAQueueThatItsDeadlineTolerates) {

@@ -1,10 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "call_core/local_links.h"
 #include "crypto/shared_packet_protection.h"
 #include "endpoint/local_network.h"
 #include "wire/datagram_type.h"
-#include "wire/features.h"
 #include "wire/packet_header.h"
 
 namespace roamlink::test {
@@ -94,8 +92,8 @@ class FanOutTest : public testing::Test {
 
 TEST_F(FanOutTest, ListenersGetTheSameCiphertextAndEveryFrame) {
   const std::vector<Bytes> bodies = speak(100);
-  // A packet has at most two frames, or three with flows.
-  EXPECT_GE(bodies.size(), (LocalLinks::get_features() & kHopFeature) == 0 ? 50 : 34);
+  // A packet has at most three frames.
+  EXPECT_GE(bodies.size(), 34);
   EXPECT_EQ(count_unshared_media_packets(), 0);
   for (const LocalNetwork::Transit& transit : network.history) {
     if (const std::optional<SharedPacket> packet = decode_shared_packet(transit.datagram.payload))
@@ -125,6 +123,15 @@ TEST_F(FanOutTest, KeyChangeDoesNotGiveEachListenerItsOwnPackets) {
   speak(20);
   EXPECT_EQ(bob.deliveries.size(), 20);
   EXPECT_EQ(count_unshared_media_packets(), 0);
+}
+
+TEST_F(FanOutTest, InvitationThatNeverConnectsReplacesNoKey) {
+  ASSERT_TRUE(alice.core->add_member(call, "absent", network.now));
+  const std::vector<Bytes> first_bodies = speak(5);
+  network.run_for(15s);
+  ASSERT_THAT(alice.core->list_members(call).value(),
+              Contains(testing::Field(&MemberStatus::state, MemberState::kDisconnected)));
+  EXPECT_EQ(speak(5).back().front(), first_bodies.back().front()) << "the epochs differ";
 }
 
 TEST_F(FanOutTest, SilentMemberReplacesItsKeyWithItsNextFrame) {

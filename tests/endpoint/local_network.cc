@@ -5,8 +5,18 @@
 namespace roamlink::test {
 namespace {
 
-SocketAddress get_address(const Phone& phone, LinkId link) {
-  return {Bytes{10, to_underlying(link), 0, phone.host_number}, 4000};
+/// An IPv6 address ends with the four bytes of the IPv4 address.
+SocketAddress get_address(const Phone& phone, LinkId link,
+                          AddressFamily family = AddressFamily::kIpv4) {
+  Bytes ip{0x20, 0x01,
+           0x0d, 0xb8,
+           0,    1,
+           0,    0,
+           0,    0,
+           0,    0,
+           10,   to_underlying(link),
+           0,    phone.host_number};
+  return {ByteView(ip).last(family == AddressFamily::kIpv4 ? 4 : ip.size()), 4000};
 }
 
 }  // namespace
@@ -33,8 +43,9 @@ void LocalNetwork::restart_phone(Phone& phone) {
 
 void LocalNetwork::add_link(Phone& phone, LinkId link) {
   const std::size_t index = to_underlying(link);
-  const LinkConfig config{
+  LinkConfig config{
       fmt::format("link{}", index), segments.at(index).kind, {get_address(phone, link)}};
+  if (phone.has_ipv6) config.addresses.push_back(get_address(phone, link, AddressFamily::kIpv6));
   ASSERT_TRUE(phone.core->add_link(link, config, now));
 }
 
@@ -46,13 +57,32 @@ void LocalNetwork::revoke_phone(const Phone& phone) {
 void LocalNetwork::start_pool() {
   const auto send = [this](const SocketAddress& source, const SocketAddress& destination,
                            const Bytes& payload) {
-    const LinkId link{destination.get_ip()[1]};
-    Phone& receiver = phones_.at(destination.get_ip()[3] - 1);
+    const ByteView ip = destination.get_ip().last(4);
+    const LinkId link{ip[1]};
+    Phone& receiver = phones_.at(ip[3] - 1);
     if (now < receiver.pool_return_time) return;
-    transits_.emplace(now + segments.at(to_underlying(link)).delay + receiver.pool_delay,
-                      Transit{&receiver, {{link, source}, {}, payload}});
+    const Transit transit{&receiver, {{link, source}, {}, payload}};
+    transits_.emplace(now + segments.at(to_underlying(link)).delay + receiver.pool_delay +
+                          get_route_delay(transit),
+                      transit);
   };
   pool_.emplace(fleet_, random_, send, now);
+}
+
+void LocalNetwork::send_to_pool(const Phone& sender, const RecordedDatagram& datagram) {
+  const std::optional<Duration> delay = find_uplink_delay(sender, datagram);
+  if (!delay) return;
+  const SocketAddress source =
+      get_address(sender, datagram.route.link, datagram.route.remote.get_family());
+  uplink_transits_.emplace(now + *delay, std::pair(source, datagram));
+  deliver_uplink_transits();
+}
+
+void LocalNetwork::deliver_uplink_transits() {
+  while (!uplink_transits_.empty() && uplink_transits_.begin()->first <= now) {
+    const auto [source, datagram] = uplink_transits_.extract(uplink_transits_.begin()).mapped();
+    pool_->handle_datagram(source, datagram.route.remote, datagram.payload, now);
+  }
 }
 
 void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& datagram) {
@@ -60,8 +90,7 @@ void LocalNetwork::route_datagram(const Phone& sender, const RecordedDatagram& d
   const Segment& segment = segments.at(to_underlying(link));
   if (!sender.can_send || datagram.payload.size() > segment.max_datagram_size) return;
   if (pool_) {
-    if (segment.is_up && now >= sender.pool_return_time)
-      pool_->handle_datagram(get_address(sender, link), destination, datagram.payload, now);
+    if (segment.is_up && now >= sender.pool_return_time) send_to_pool(sender, datagram);
     if (!keeps_direct_routes) return;
   }
   for (Phone& receiver : phones_) {
@@ -112,6 +141,7 @@ void LocalNetwork::run_for(Duration duration) {
       transit.receiver->core->handle_datagram(transit.datagram.route, transit.datagram.payload,
                                               now);
     }
+    deliver_uplink_transits();
     TimePoint next_time = end_time;
     for (Phone& phone : phones_) {
       if (phone.is_paused) continue;
@@ -121,6 +151,7 @@ void LocalNetwork::run_for(Duration duration) {
     if (pool_) next_time = std::min(next_time, pool_->advance(now));
     if (now == end_time) return;
     if (!transits_.empty()) next_time = std::min(next_time, transits_.begin()->first);
+    if (!uplink_transits_.empty()) next_time = std::min(next_time, uplink_transits_.begin()->first);
     now = std::max(now, next_time);
   }
 }

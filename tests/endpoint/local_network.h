@@ -49,6 +49,7 @@ struct Phone {
   bool can_receive = true;  ///< If false, the network drops datagrams for the phone.
   TimePoint pool_return_time = kDistantPast;  ///< Until then, no server is reachable.
   Duration pool_delay{};                      ///< Added to each datagram from a server.
+  bool has_ipv6 = false;  ///< For the links that are added next. IPv6 reaches only servers.
   /// The process does not run, and datagrams wait in `socket_backlog` with their arrival times.
   bool is_paused = false;
   std::vector<std::pair<TimePoint, RecordedDatagram>> socket_backlog;
@@ -75,8 +76,11 @@ class LocalNetwork {
   };
 
   explicit LocalNetwork(std::vector<Segment> initial_segments = {Segment{}},
-                        const Tuning& tuning = {})
-      : segments(std::move(initial_segments)), tuning_(tuning) {}
+                        const Tuning& tuning = {},
+                        const std::vector<ServerSpec>& servers = make_server_specs(3))
+      : segments(std::move(initial_segments)),
+        tuning_(tuning),
+        fleet_(FleetAuthority::create(servers, random_).value()) {}
 
   Phone& add_phone(const std::string& name, DevicePermissions permissions = {});
   /// Replaces the phone's Endpoint, as after a crash.
@@ -98,6 +102,11 @@ class LocalNetwork {
   [[nodiscard]] const std::vector<SymmetricKey>& get_generated_keys() const { return random_.keys; }
 
   std::function<void(Transit&)> modify_transit = [](Transit&) {};  ///< Precedes each delivery.
+  /// Returns a further delay for a datagram from a server.
+  std::function<Duration(const Transit&)> get_route_delay = [](const Transit&) { return 0ms; };
+  /// Returns the delay of a datagram on its way to a server, or nothing if it is lost.
+  std::function<std::optional<Duration>(const Phone&, const RecordedDatagram&)> find_uplink_delay =
+      [](const Phone&, const RecordedDatagram&) { return 0ms; };
   bool keeps_direct_routes = false;  ///< Phones reach each other also after `start_pool`.
   std::vector<Segment> segments;
   TimePoint now{1000s};
@@ -116,14 +125,18 @@ class LocalNetwork {
   };
 
   void advance_phone(Phone& phone);
+  void send_to_pool(const Phone& sender, const RecordedDatagram& datagram);
+  void deliver_uplink_transits();
   void route_datagram(const Phone& sender, const RecordedDatagram& datagram);
 
   Tuning tuning_;
   RecordingRandom random_;
-  FleetAuthority fleet_ = create_test_fleet(random_);
+  FleetAuthority fleet_;
   std::optional<LocalPool> pool_;
   std::deque<Phone> phones_;
   std::multimap<TimePoint, Transit> transits_;
+  /// The datagrams on their way to a server, with their source addresses.
+  std::multimap<TimePoint, std::pair<SocketAddress, RecordedDatagram>> uplink_transits_;
 };
 
 }  // namespace roamlink::test

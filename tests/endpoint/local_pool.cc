@@ -17,12 +17,13 @@ LocalPool::LocalPool(const FleetAuthority& fleet, RandomSource& random, SendFunc
 
 bool LocalPool::handle_datagram(const SocketAddress& source, const SocketAddress& destination,
                                 Bytes payload, TimePoint now) {
+  const AddressFamily family = destination.get_family();
   for (Server& server : servers_) {
-    if (destination == server.info.get_address(ServerPort::kRelay)) {
+    if (destination == server.info.find_address(family, ServerPort::kRelay)) {
       server.relay->handle_datagram({source, destination}, payload, now);
-    } else if (destination == server.info.get_address(ServerPort::kRegistry)) {
+    } else if (destination == server.info.find_address(family, ServerPort::kRegistry)) {
       server.registry->handle_client_datagram({LinkId{}, source}, payload, {}, now);
-    } else if (destination == server.info.get_address(ServerPort::kReplication)) {
+    } else if (destination == server.info.find_address(family, ServerPort::kReplication)) {
       server.registry->handle_replication_datagram({LinkId{}, source}, payload, now);
     } else {
       continue;
@@ -43,7 +44,7 @@ TimePoint LocalPool::advance(TimePoint now) {
   TimePoint timeout = kNever;
   for (Server& server : servers_) {
     const auto send = [&](ServerPort port, const SocketAddress& destination, const Bytes& payload) {
-      const SocketAddress source = server.info.get_address(port);
+      const SocketAddress source = server.info.find_address(destination.get_family(), port).value();
       if (!handle_datagram(source, destination, payload, now))
         return send_(source, destination, payload);
       timeout = now;

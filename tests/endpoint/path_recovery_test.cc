@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "call_core/local_links.h"
 #include "endpoint/local_network.h"
-#include "wire/features.h"
 #include "wire/packet_header.h"
 
 namespace roamlink::test {
@@ -105,10 +103,7 @@ TEST(PathRecoveryTest, MoveSendsNoBurstToSilentPeersAndAllReachTheNewLink) {
   network.run_for(250ms);
   EXPECT_LE(count_informed_peers(), 1);
   network.run_for(3s);
-  // With flows, a relay reaches a link that the speaker does not know.
-  if ((LocalLinks::get_features() & kHopFeature) == 0) {
-    EXPECT_EQ(count_informed_peers(), 6);
-  }
+  // A relay also reaches a link that the speaker does not know.
   for (Phone* peer : peers) {
     alice.deliveries.clear();
     network.talk(*peer, peer->get_events<IncomingCallEvent>().at(0).call, 5);

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "call_core/local_links.h"
 #include "crypto/noise.h"
 #include "directory/directory_client.h"
 #include "directory/directory_context.h"
@@ -50,7 +49,7 @@ class WireVersionTest : public testing::Test {
                                         find_message<HandshakeInitiation>().noise_message);
     const HandshakePayload payload = decode_handshake_payload(noise.value().get_payload()).value();
     EXPECT_EQ(payload.versions, kSupportedVersions);
-    EXPECT_EQ(payload.features, LocalLinks::get_features());
+    EXPECT_EQ(payload.features, kSupportedFeatures);
     const Bytes response =
         noise->write_response(encode_handshake_payload(answer), random_).response;
     send_to_alice(HandshakeResponse{payload.connection_id, response});
@@ -100,21 +99,21 @@ TEST_F(WireVersionTest, CalleeNamesTheCallerAndAnswersWithItsRange) {
 }
 
 TEST_F(WireVersionTest, CallerNamesACalleeWithIncompatibleFeatures) {
-  const std::uint64_t features = LocalLinks::get_features() ^ kHopFeature;
+  const std::uint64_t features = kSupportedFeatures ^ kHopFeature;
   answer_call({.features = features});
   expect_mismatch(fmt::format("has wire features {:#x}", features));
   EXPECT_EQ(alice_.get_events<CallClosedEvent>().at(0).reason, CloseReason::kUnsupportedVersion);
 }
 
 TEST_F(WireVersionTest, CalleeNamesACallerWithIncompatibleFeaturesAndAnswersWithItsOwn) {
-  const std::uint64_t features = LocalLinks::get_features() ^ kHopFeature;
-  EXPECT_EQ(initiate_handshake({.features = features}).features, LocalLinks::get_features());
+  const std::uint64_t features = kSupportedFeatures ^ kHopFeature;
+  EXPECT_EQ(initiate_handshake({.features = features}).features, kSupportedFeatures);
   expect_mismatch(fmt::format("has wire features {:#x}", features));
 }
 
 TEST_F(WireVersionTest, OptionalAndUnknownFeaturesAreNoMismatch) {
-  const std::uint64_t features = LocalLinks::get_features() ^ ~kHopFeature;
-  EXPECT_EQ(initiate_handshake({.features = features}).features, LocalLinks::get_features());
+  const std::uint64_t features = kSupportedFeatures ^ ~kHopFeature;
+  EXPECT_EQ(initiate_handshake({.features = features}).features, kSupportedFeatures);
   EXPECT_EQ(alice_.core->get_peer_version_error(), "");
 }
 

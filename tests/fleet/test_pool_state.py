@@ -73,12 +73,12 @@ def test_command_on_copy_of_state_directory_keeps_the_record(
     alice, bob, run_roamlink, tmp_path, arguments
 ):
     copy = shutil.copytree(alice.state_directory, tmp_path / "copy")
-    alice.start_up()
+    first_version = alice.start_up().get_events("registered")[0]["version"]
     bob.start_up()
     for _ in range(1 if arguments == ["doctor"] else 5):
         run_roamlink(*arguments, f"--state-dir={copy}")
     record = bob.run_command("lookup", "alice").events[-1]
-    assert record["version"] < 2_000_000
+    assert record["version"] // 1_000_000 == first_version // 1_000_000
     assert record["candidates"]
 
 

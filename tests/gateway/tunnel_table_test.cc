@@ -208,6 +208,18 @@ TEST_F(TunnelTableTest, StopsMediaToASilentNeighborBeforeFiveSecondsAndEndsAfter
   EXPECT_THAT(send_packet(false, 60s), IsEmpty());
 }
 
+TEST_F(TunnelTableTest, ClientSendsNoMediaToAGatewayThatWasSilentForFiveSeconds) {
+  const TunnelId id = exchange_hellos(alice_);
+  const Bytes packet = make_packet(/*has_media=*/true);
+  const auto send_media = [&](Duration silence) {
+    alice_.tunnels.send_message(id, tunnel::MemberDatagram{.is_outbound = true, .datagram = packet},
+                                now_ + silence);
+    return alice_.sink.take_datagrams();
+  };
+  EXPECT_THAT(send_media(4600ms), SizeIs(1));
+  EXPECT_THAT(send_media(4800ms), IsEmpty());
+}
+
 TEST_F(TunnelTableTest, RemovesATunnelWhoseLocalAddressHasChanged) {
   const TunnelId id = exchange_hellos(alice_);
   alice_.tunnels.remove_invalid_tunnels();

@@ -72,4 +72,5 @@ def test_binding_uses_every_function_of_the_c_api():
     functions = find_names("include/roamlink/roamlink*.h", r"\b(roamlink_\w+)\(")
     # The first two are short forms of functions that take options.
     expected = {"roamlink_open_call", "roamlink_send_frame", "roamlink_set_last_error"}
+    expected.add("roamlink_set_call_playout")  # Only the audio library calls it.
     assert functions - find_names("bindings/jvm/jni/*", r"roamlink_\w+") == expected

@@ -3,11 +3,14 @@
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
 
 import numpy as np
 
 from lab.loopback import BINDING_ENVIRONMENT
+from lab.sandbox import BUILD_DIRECTORY
 
+TEST_DIRECTORY = Path(__file__).resolve().parent
 SAMPLE_RATE = 48_000
 BLOCKS_PER_SECOND = 50
 TONE_AMPLITUDE = 0.2
@@ -38,6 +41,16 @@ def start_python(phone, source, *arguments):
     assignments = [f"{name}={value}" for name, value in environment.items()]
     program = prelude + textwrap.dedent(source)
     return phone.start_process("env", *assignments, sys.executable, "-B", "-c", program, *arguments)
+
+
+def compile_program(name, output_directory):
+    """Compile `name`.cc of this directory against libroamlink.so, and return the program's path."""
+    program = output_directory / name
+    library_directory = BUILD_DIRECTORY / "lib"
+    options = [f"-I{TEST_DIRECTORY.parents[1] / 'include'}", f"-L{library_directory}", "-lroamlink"]
+    command = ["c++", "-std=c++20", TEST_DIRECTORY / f"{name}.cc", *options, "-o", program]
+    subprocess.run([*command, f"-Wl,-rpath,{library_directory}"], check=True)
+    return program
 
 
 def write_tone(path, frequency_hz, duration_s):

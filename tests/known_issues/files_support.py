@@ -50,3 +50,9 @@ def start_up_with_library(device, tmp_path, source_name, *options):
     up = device.pool.start_process("env", f"LD_PRELOAD={library}", *command, *options)
     up.wait_for_event("registered")
     return up
+
+
+def write_directory(directory, file_count, file_size):
+    for index in range(file_count):
+        write_random_file(directory / f"IMG_{index:05}.jpg", file_size, index)
+    return directory

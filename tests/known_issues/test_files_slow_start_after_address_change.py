@@ -1,19 +1,12 @@
-"""After the sender's LTE address changes, a file uses about 2% of an idle link for 10 s.
+"""After the sender's LTE address changes, a file must regain its rate.
 
-No call exists, and the new network has the same 10 Mbit/s. A relay path has a lease within
-0.8 s.
-
-Expected: docs/transfers.md: a transfer "leaves 1 Mbit/s free for six round trips, then
-continues with at least 60% of its rate", and a new path starts low. So the 8 s after the
-change carry at least a quarter of what the first 8 s of the transfer carried.
+No call exists, and the new network has the same 10 Mbit/s. The 8 s after the change carry at
+least a quarter of what the first 8 s of the transfer carried.
 """
 
 import time
 
-import pytest
 from files_support import wait_for_progress, write_random_file
-
-pytestmark = pytest.mark.xfail(reason="files-32")
 
 INTERVAL_S = 8.0
 

@@ -1,6 +1,7 @@
 """The Wireshark dissector, on a capture of a real call and transfer."""
 
 import subprocess
+from collections import defaultdict
 from pathlib import Path
 
 from lab import Nat
@@ -19,18 +20,25 @@ def test_dissector_names_every_datagram(lab, fleet):
     alice.lte.read_capture()
 
     options = [f"-Xlua_script:{DISSECTOR_PATH}", "-dudp.port==7400-7402,roamlink", "-Yroamlink"]
-    fields = ["-Tfields", "-e_ws.col.Info", "-e_ws.lua.error", "-eroamlink.number"]
+    fields = ["-Tfields", "-e_ws.col.Info", "-e_ws.lua.error", "-eroamlink.number", "-eip.dst"]
     output = subprocess.check_output(["tshark", "-r", capture_path, *options, *fields], text=True)
     rows = [line.split("\t") for line in output.splitlines()]
-    assert not any(error or "Unknown" in summary for summary, error, _ in rows)
-    assert {summary.partition(" #")[0] for summary, _, _ in rows} >= {
+    assert not any(error or "Unknown" in summary for summary, error, *_ in rows)
+    assert {summary.partition(" #")[0] for summary, *_ in rows} >= {
         "Pool handshake request",
         "Registry reply",
         "Bind response",
         "Forward to a device: Initiation",
-        "Forward to a binding: Frames",
-        "Forward to a binding: File bytes",
+        "Forward to a binding: Check or feedback",
+        "Short flow packet: Frames",
+        "Long flow packet: File bytes",
+        "Flow report",
         "Transfer control",
     }
-    sent_numbers = [int(row[2]) for row in rows if row[0].startswith("Forward to a binding: Fr")]
-    assert sent_numbers == sorted(set(sent_numbers))
+    # After a timeout, a packet is also sent through another relay.
+    numbers_by_relay = defaultdict(list)
+    for summary, _, number, relay in rows:
+        if " flow packet: Frames" in summary:
+            numbers_by_relay[relay].append(int(number))
+    for numbers in numbers_by_relay.values():
+        assert numbers == sorted(set(numbers))

@@ -9,7 +9,7 @@ from network_checks import add_remote_peer, assert_call_and_files_continue, get_
 
 from lab import Fleet, wait_until
 from lab.fleet import SERVER_PORT
-from lab.sandbox import BUILD_DIRECTORY, find_program
+from lab.sandbox import find_program
 
 TLS_PORT = 443
 TLS_HANDSHAKE_RECORD = 22
@@ -49,8 +49,6 @@ def test_first_start_uses_tcp_and_returns_to_udp(fleet):
 
 @pytest.mark.parametrize("rate_kbit_s", [10, 32])
 def test_call_uses_tcp_while_udp_is_throttled(lab, fleet, rate_kbit_s):
-    if "ROAMLINK_CALL_CORE:STRING=v1" in (BUILD_DIRECTORY / "CMakeCache.txt").read_text():
-        pytest.skip("the first call core does not detect throttling")
     tower = lab.add_lte()
     limit = f"meta l4proto udp limit rate over {rate_kbit_s * 125} bytes/second burst 1500 bytes"
     tower.router.run_script(f"""nft 'table inet throttle {{ chain forward {{

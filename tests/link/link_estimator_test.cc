@@ -62,6 +62,7 @@ TEST_F(LinkEstimatorTest, NewRouteKeepsTheJitter) {
 }
 
 TEST_F(LinkEstimatorTest, StartsLowUnlessKnownToBeUncontended) {
+  estimator_.set_expects_contention(true);
   EXPECT_EQ(get_limit().level, 0);
   send_packets(5100ms);
   pause_for(1s);
@@ -131,6 +132,7 @@ TEST_F(LinkEstimatorTest, DecreasesNoFurtherWhileTheQueueDrains) {
 }
 
 TEST_F(LinkEstimatorTest, RisesSlowlyWhileCongested) {
+  estimator_.set_expects_contention(true);
   send_packets(2s);
   send_packets(100ms, 20ms);
   send_packets(3s);
@@ -141,7 +143,54 @@ TEST_F(LinkEstimatorTest, RisesSlowlyWhileCongested) {
   EXPECT_EQ(get_limit().level, 1);
 }
 
+TEST_F(LinkEstimatorTest, OneQueueOfAnyLengthRestrictsNothingOnceItHasEnded) {
+  send_packets(2s);
+  for (Duration delay = 2ms; delay < 300ms; delay += 2ms) send_packet(delay);
+  ASSERT_EQ(get_limit().level, kMinLevel);
+  for (Duration delay = 300ms; delay >= 0ms; delay -= 15ms) send_packet(delay);
+  EXPECT_FALSE(get_limit().is_congested);
+  EXPECT_FALSE(get_limit().is_contended);
+  EXPECT_FALSE(get_limit().is_saturated);
+  send_packets(1100ms);
+  EXPECT_EQ(get_limit().level, 1);
+}
+
+TEST_F(LinkEstimatorTest, RepeatedQueuesAreContentionUntilEightSecondsPassWithoutOne) {
+  for (int count = 0; count < 2; ++count) {
+    send_packets(2s);
+    ASSERT_FALSE(get_limit().is_contended);
+    send_packets(400ms, 20ms);
+  }
+  send_packets(7s);
+  EXPECT_TRUE(get_limit().is_congested);
+  send_packets(1100ms);
+  EXPECT_FALSE(get_limit().is_congested);
+  EXPECT_FALSE(get_limit().is_contended);
+  EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
+}
+
+TEST_F(LinkEstimatorTest, DelayedBurstIsNoQueue) {
+  estimator_.set_expects_contention(true);
+  send_packets(2s);
+  send_time_ += kFrameInterval;
+  now_ = send_time_ + 15ms;
+  for (Duration offset{}; offset < 5ms; offset += 1ms)
+    estimator_.add_sample({send_time_ + offset, now_, 15ms - offset, /*has_voice=*/true});
+  EXPECT_EQ(get_limit().level, 1);
+  EXPECT_FALSE(get_limit().is_contended);
+}
+
+TEST_F(LinkEstimatorTest, FilesRegainHalfOfTheirRateASecondAfterAQueue) {
+  estimator_.set_expects_contention(true);
+  send_file_bytes(2s, 20'000);
+  send_packets(1s, 50ms);
+  ASSERT_LT(get_limit().file_bytes_per_s.value_or(0), 1000);
+  send_packets(1100ms);
+  EXPECT_NEAR(get_limit().file_bytes_per_s.value_or(0), 400'000, 100'000);
+}
+
 TEST_F(LinkEstimatorTest, CeilingOutlastsAPauseAndRecoversInALongSilence) {
+  estimator_.set_expects_contention(true);
   send_packets(2s);
   send_packets(100ms, 20ms);
   pause_for(5s);
@@ -171,14 +220,50 @@ TEST_F(LinkEstimatorTest, CrowdOfALinkWithRoomDoesNotSlowTheNextOne) {
 TEST_F(LinkEstimatorTest, LongCongestionEndsAtATimeThatDependsOnTheLocalClock) {
   for (const Duration phase : {0us, 900us}) {
     estimator_ = LinkEstimator();
+    estimator_.set_expects_contention(true);
     pause_for(phase);
     send_packets(2s);
     send_packets(100ms, 50ms);
-    send_packets(13s);
+    pause_for(13s);
     EXPECT_TRUE(get_limit().is_congested);
-    send_packets(2s);
+    pause_for(2s);
     EXPECT_EQ(get_limit().is_congested, phase == 0us);
   }
+}
+
+TEST_F(LinkEstimatorTest, LongCongestionUnderTrafficWithDelayedPacketsEndsAtTheSameTime) {
+  // Delayed packets keep the link contended, and are no queue.
+  const auto send_with_spikes = [this](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      for (const Duration interval : {860ms, 100ms}) {
+        send_packets(interval);
+        send_packet(10ms);
+      }
+    }
+  };
+  for (const Duration phase : {0us, 900us}) {
+    estimator_ = LinkEstimator();
+    estimator_.set_expects_contention(true);
+    pause_for(phase);
+    send_packets(2s);
+    send_packets(100ms, 50ms);
+    send_with_spikes(13);
+    EXPECT_TRUE(get_limit().is_congested);
+    send_with_spikes(2);
+    EXPECT_EQ(get_limit().is_congested, phase == 0us);
+  }
+}
+
+TEST_F(LinkEstimatorTest, StandingQueueThatOverflowsIsAShortage) {
+  send_packets(2s);
+  for (Duration delay = 10ms; delay < 60ms; delay += 10ms) send_packet(delay);
+  send_packets(200ms, 60ms);
+  EXPECT_EQ(get_limit().level, 0);
+  for (int index = 0; index < 100; ++index) {
+    send_packet(60ms);
+    estimator_.record_delivery(1, index % 5 == 0 ? 0 : 1, now_);
+  }
+  EXPECT_EQ(get_limit().level, kMinLevel);
 }
 
 TEST_F(LinkEstimatorTest, HasShortageOnlyIfTheQueueOutlastsLevelZero) {
@@ -186,7 +271,7 @@ TEST_F(LinkEstimatorTest, HasShortageOnlyIfTheQueueOutlastsLevelZero) {
   for (Duration delay = 10ms; delay < 60ms; delay += 10ms) send_packet(delay);
   send_packets(200ms, 60ms);
   EXPECT_EQ(get_limit().level, 0);
-  send_packets(2s, 60ms);
+  for (Duration delay = 60ms; delay < 160ms; delay += 1ms) send_packet(delay);
   EXPECT_EQ(get_limit().level, kMinLevel);
   send_packets(1500ms);
   EXPECT_GE(get_limit().level, 0);
@@ -201,6 +286,7 @@ TEST_F(LinkEstimatorTest, ConstantDelayAfterAStepIsNoShortage) {
 }
 
 TEST_F(LinkEstimatorTest, ShowsNeitherQueueNorShortageWhenStale) {
+  estimator_.set_expects_contention(true);
   send_packets(2s, 60ms);
   pause_for(600ms);
   EXPECT_FALSE(get_limit().is_fresh);
@@ -274,6 +360,7 @@ TEST_F(LinkEstimatorTest, IgnoresLowLoss) {
 }
 
 TEST_F(LinkEstimatorTest, LimitsFilesOnRepeatedlyDelayedPackets) {
+  estimator_.set_expects_contention(true);
   send_file_bytes(2s, 2000);
   EXPECT_EQ(get_limit().file_bytes_per_s, std::nullopt);
   EXPECT_FALSE(send_packet(10ms));
@@ -288,6 +375,7 @@ TEST_F(LinkEstimatorTest, LimitsFilesOnRepeatedlyDelayedPackets) {
 }
 
 TEST_F(LinkEstimatorTest, TakesAnOutlierEachSecondForNoContention) {
+  estimator_.set_expects_contention(true);
   for (int second = 0; second < 10; ++second) {
     send_packets(1s);
     send_packet(10ms);
@@ -297,6 +385,7 @@ TEST_F(LinkEstimatorTest, TakesAnOutlierEachSecondForNoContention) {
 }
 
 TEST_F(LinkEstimatorTest, LeavesFilesTheRateOfACallUnlessThereIsAQueue) {
+  estimator_.set_expects_contention(true);
   for (int index = 0; index < 20; ++index) {
     send_packets(200ms);
     send_packet(10ms);

@@ -280,11 +280,8 @@ TEST(FeatureBitsTest, RoundTripInBindRequestsAndHandshakes) {
 }
 
 TEST(FeatureBitsTest, MismatchNamesTheEndToUpgrade) {
-  EXPECT_THAT(describe_handshake_mismatch("bob", {}, kHopFeature).value(),
-              HasSubstr("upgrade that device"));
-  EXPECT_THAT(describe_handshake_mismatch("bob", {.features = kHopFeature}, 0).value(),
-              HasSubstr("upgrade Roamlink on this machine"));
-  EXPECT_FALSE(describe_handshake_mismatch("bob", {.features = ~std::uint64_t{0}}, kHopFeature));
+  EXPECT_THAT(describe_handshake_mismatch("bob", {}).value(), HasSubstr("upgrade that device"));
+  EXPECT_FALSE(describe_handshake_mismatch("bob", {.features = ~std::uint64_t{0}}));
 }
 
 }  // namespace

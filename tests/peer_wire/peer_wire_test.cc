@@ -49,23 +49,22 @@ TEST(RealtimePayloadTest, RoundTripsEveryFieldAndRejectsTruncation) {
   const ClockReport report{{ClockSource::kReference, 0xffffff, 250us, 0ms, 0ms},
                            {make_clock_source(ServerId{65535}), 0, 1h, 1h, 1h}};
   const ListenerStatus status{{-0.25F, 255ms, 17ms, true, true}, 0x8001};
-  const Bytes encoded = encode_payload(
-      {.sender_link = LinkId{15},
-       .timestamp = 0xfffff,
-       .is_urgent = true,
-       .ends_talkspurt = true,
-       .requests_clock_report = true,
-       .refuses_frame_packets = true,
-       .clock_epoch = UINT64_MAX,
-       .link_asymmetry = {85ms, 65535ms},
-       .clock_report = report,
-       .challenge = ChallengeToken{7},
-       .responses = {{ChallengeToken{8}, 255ms}},
-       .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}, {}, {}, false, status, 255ms},
-       .acknowledgement = StateAcknowledgement{300, 1},
-       .candidate_set = blob,
-       .call_list = blob,
-       .frames = {{CallNumber{900}, 65535, true, true, 2s, blob}, {.sequence = 1}}});
+  const Bytes encoded =
+      encode_payload({.sender_link = LinkId{15},
+                      .timestamp = 0xfffff,
+                      .is_urgent = true,
+                      .requests_clock_report = true,
+                      .refuses_frame_packets = true,
+                      .clock_epoch = UINT64_MAX,
+                      .link_asymmetry = {85ms, 65535ms},
+                      .clock_report = report,
+                      .challenge = ChallengeToken{7},
+                      .responses = {{ChallengeToken{8}, 255ms}},
+                      .feedback = Feedback{65535, 0x0fffffff, {{200, 17ms}}, {}, {}, status, 255ms},
+                      .acknowledgement = StateAcknowledgement{300, 1},
+                      .candidate_set = blob,
+                      .call_list = blob,
+                      .frames = {{CallNumber{900}, 65535, true, true, 2s, blob}, {.sequence = 1}}});
   const std::optional<RealtimePayload> decoded = decode_realtime_payload(encoded);
   ASSERT_TRUE(decoded);
   EXPECT_EQ(encode_payload(*decoded), encoded);

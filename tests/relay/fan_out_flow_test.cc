@@ -79,7 +79,8 @@ TEST_F(FanOutFlowTest, AppliesTheHandoverOfAnEntry) {
 }
 
 TEST_F(FanOutFlowTest, ReportOfAnotherRelayReturnsThroughTheCopyingRelay) {
-  const SentDatagram passed = exchange_datagram(alice_.address, create_request(ServerId{1})).at(0);
+  const SentDatagram passed =
+      answer_relay_challenges(exchange_datagram(alice_.address, create_request(ServerId{1}))).at(0);
   // The relay under test also plays the listener's relay.
   const SocketAddress other_relay = passed.flow.remote;
   const std::vector<SentDatagram> sent = exchange_datagram(other_relay, passed.payload);

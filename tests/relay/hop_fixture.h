@@ -10,7 +10,7 @@ inline constexpr LinkId kWifi{2};
 inline constexpr LinkId kCellular{0};
 inline constexpr LinkId kTunnel{5};
 
-/// Alice speaks to Bob, whose links list `kHopFeature`.
+/// Alice speaks to Bob, who has three links.
 class HopFixture : public RelayFixture {
  protected:
   struct ListenerLink {
@@ -22,7 +22,6 @@ class HopFixture : public RelayFixture {
   };
 
   HopFixture() {
-    bob_.request.features = kHopFeature | kFramePacketFeature;
     links_[kWifi] = {parse_address("198.51.100.2:2000"), LinkRank::kPreferred};
     links_[kCellular] = {parse_address("203.0.113.2:3000"), LinkRank::kStandby};
     links_[kTunnel] = {parse_address("203.0.113.9:4000"), LinkRank::kLastResort};
@@ -38,7 +37,7 @@ class HopFixture : public RelayFixture {
     Bytes packet(size);
     ByteWriter writer(packet);
     encode_packet_header(header, writer);
-    ByteWriter(MutableByteView(packet).last(sizeof(std::uint64_t))).write(random_());
+    randomize_tag(packet, random_);
     return packet;
   }
 

@@ -135,6 +135,21 @@ TEST_F(HopTest, AsksForAProofInsteadOfReportingAQueueThatTheRoundTripContradicts
   EXPECT_EQ(send_voice().report.value().listener.value().queue_delay, 100ms);
 }
 
+TEST_F(HopTest, GatewayLinkSharesTheUnansweredTimeOfTheOtherLinks) {
+  links_[kFirstGatewayLinkId] = {parse_address("203.0.113.7:5000"), LinkRank::kLastResort};
+  bind_link(kFirstGatewayLinkId);
+  confirm_links();
+  const TimePoint answer_time = now_;
+  TimePoint last_media_time = kDistantPast;
+  while (now_ < answer_time + 2s) {
+    if (!send_voice().links.empty()) last_media_time = now_;
+  }
+  EXPECT_LE(last_media_time - (answer_time + 20ms), 300ms);
+
+  prove_link(kFirstGatewayLinkId);
+  EXPECT_THAT(send_voice().links, ElementsAre(kFirstGatewayLinkId));
+}
+
 TEST_F(HopTest, StartsOnBothLinksAgainAfterAShortPause) {
   confirm_links();
   flow_.fields.interval = {};
@@ -268,9 +283,10 @@ TEST_F(HopTest, ReportsUnansweredMediaToAFormerAddressFor5S) {
 }
 
 TEST_F(HopTest, ALongTimeoutNeedsALongRoundTripAndTheSpeakersConsent) {
-  const auto measure_media_time = [&](Duration rtt, bool allows_long_timeout) {
+  const auto measure_media_time = [&](Duration stated_rtt, Duration rtt, bool allows_long_timeout) {
     now_ += 20s;
     links_[kWifi].address = links_[kWifi].address.with_port(links_[kWifi].address.get_port() + 1);
+    bob_.request.base_rtt = stated_rtt;
     bind_link(kWifi);
     flow_.options.allows_long_timeout = allows_long_timeout;
     send_voice();
@@ -282,9 +298,13 @@ TEST_F(HopTest, ALongTimeoutNeedsALongRoundTripAndTheSpeakersConsent) {
     }
     return now_ - start_time;
   };
-  EXPECT_EQ(measure_media_time(200ms, true), 300ms);
-  EXPECT_EQ(measure_media_time(400ms, false), 300ms);
-  EXPECT_EQ(measure_media_time(400ms, true), 1100ms);
+  EXPECT_EQ(measure_media_time(200ms, 200ms, true), 300ms);
+  EXPECT_EQ(measure_media_time(400ms, 400ms, false), 300ms);
+  EXPECT_EQ(measure_media_time(400ms, 400ms, true), 1100ms);
+  // The lesser of `stated_rtt` and the relay's own sample counts.
+  EXPECT_EQ(measure_media_time(200ms, 400ms, true), 300ms);
+  EXPECT_EQ(measure_media_time(400ms, 200ms, true), 300ms);
+  EXPECT_EQ(measure_media_time(600ms, 400ms, true), 1100ms);
 }
 
 TEST_F(HopTest, APacketExpiresInTheSendQueueWithItsPermission) {
@@ -429,6 +449,17 @@ TEST_F(HopTest, ARevocationEndsTheSpeakersFlows) {
   const FlowId id = open_short_flow();
   revoke_member(alice_);
   EXPECT_THAT(exchange_datagram(alice_.address, seal_short_packet(make_voice(), id)), IsEmpty());
+}
+
+TEST_F(HopTest, ReportsTheReceiveTimeAndNeitherItsBoundNorTheProcessingTime) {
+  flow_.fields.requests_report = true;
+  const Bytes packet = seal_long_packet({}, alice_);
+  const TimePoint receive_time = now_ + 10ms;
+  now_ += 40ms;
+  relay_.handle_datagram({alice_.address, local_address_}, packet, now_, 40ms, receive_time);
+  const Bytes report = poll_datagrams().back().payload;
+  EXPECT_EQ(open_flow_report(report, alice_.keys.forwarding_key, now_).value().arrival,
+            make_hop_time(receive_time));
 }
 
 TEST_F(HopTest, ReportsTransitTimesAndTheListenersStatus) {

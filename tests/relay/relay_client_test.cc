@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "crypto/hop_authentication.h"
 #include "crypto/random_sources.h"
 #include "directory/burst_timer.h"
 #include "relay/relay_server.h"
@@ -23,14 +24,6 @@ using ::testing::SizeIs;
 
 constexpr LinkId kLink{2};
 constexpr std::size_t kIpv4HeaderSize = 28;
-
-std::vector<ServerSpec> make_dual_stack_specs() {
-  std::vector<ServerSpec> specs = make_server_specs(3);
-  for (std::size_t index = 0; index < specs.size(); ++index) {
-    specs[index].addresses.push_back(parse_address(fmt::format("[2001:db8::{}]:7400", index + 1)));
-  }
-  return specs;
-}
 
 /// One device with one link behind a NAT, and three relays, in virtual time. The device forwards
 /// packets to its own bindings.
@@ -92,7 +85,16 @@ class RelayClientTest : public ::testing::Test {
       client_.handle_datagram({kLink, route.local}, datagram, now_);
     } else {
       ++received_packet_count_;
+      report_packet(context_.get_pool_map().find_relay(route.local).value(), datagram);
     }
+  }
+
+  /// Answers the trailer of `datagram`, because a relay stops unanswered media.
+  void report_packet(ServerId server, ByteView datagram) {
+    const SymmetricKey* key = client_.find_hop_key(server);
+    if (const auto trailer =
+            key != nullptr ? open_hop_trailer(datagram, *key, kLink) : std::nullopt)
+      client_.send_link_report(kLink, kLink, server, {.echo = trailer->fields.time});
   }
 
   void transmit_datagrams() {
@@ -148,10 +150,12 @@ class RelayClientTest : public ::testing::Test {
   std::size_t count_working_bindings(ConnectionId connection = {}) {
     received_packet_count_ = 0;
     for (const RelayBinding& binding : get_reachability().bindings) {
+      Bytes packet = make_packet(/*has_media=*/true, 100, connection);
+      randomize_tag(packet, random_);
       client_.forward_packet(kLink, binding.server,
                              {.traffic_class = TrafficClass::kVoice,
                               .destination = make_binding_id(identity_->device_id, kLink),
-                              .packet = make_packet(true, 100, connection)});
+                              .packet = packet});
     }
     run_for(2 * one_way_delay_);
     return received_packet_count_;
@@ -167,7 +171,7 @@ class RelayClientTest : public ::testing::Test {
   }
 
   SeededRandom random_{7};
-  FleetAuthority fleet_ = FleetAuthority::create(make_dual_stack_specs(), random_).value();
+  FleetAuthority fleet_ = FleetAuthority::create(make_dual_stack_specs(3), random_).value();
   std::shared_ptr<const DeviceIdentity> identity_ =
       std::make_shared<DeviceIdentity>(fleet_.issue_device("alice", random_));
   PoolKeys keys_ = derive_pool_keys(fleet_.get_server_identity(ServerId{0}).pool_secret,
@@ -256,7 +260,7 @@ TEST_F(RelayClientTest, KeepsMediaFlowingWithOneSmallProofPerBindingAndInterval)
   run_for(400s);
   EXPECT_THAT(send_times_, SizeIs(300));
   EXPECT_THAT(std::set(send_times_.begin(), send_times_.end()), SizeIs(100));
-  EXPECT_EQ(sent_byte_count_, 300 * 63);
+  EXPECT_EQ(sent_byte_count_, 300 * 64);
   for (int count = 0; count < 200; ++count) ASSERT_EQ(count_working_bindings(), 3);
   EXPECT_THAT(take_events<directory_event::ReachabilityChanged>(), IsEmpty());
 }
@@ -317,8 +321,31 @@ TEST_F(RelayClientTest, MoveCostsTheSameWithThousandsOfRoutes) {
   sent_byte_count_ = 0;
   add_link();
   run_for(100ms);
-  EXPECT_EQ(sent_byte_count_, 6 * 63) << "two requests per relay";
+  EXPECT_EQ(sent_byte_count_, 6 * 64) << "two requests per relay";
   EXPECT_EQ(count_working_bindings(ConnectionId{2199}), 3);
+}
+
+TEST_F(RelayClientTest, RemovingMostRoutesInterruptsNoOther) {
+  for (std::uint32_t id = 1; id < 2200; ++id) client_.add_route(ConnectionId{id}, {}, now_);
+  add_link();
+  run_for(3s);
+  for (std::uint32_t id = 400; id < 2200; ++id) client_.remove_route(ConnectionId{id});
+  for (const TimePoint end_time = now_ + 12s; now_ < end_time;) {
+    for (const std::uint32_t id : {1, 200, 399})
+      ASSERT_EQ(count_working_bindings(ConnectionId{id}), 3) << id;
+  }
+  for (const auto& [id, relay] : relays_) EXPECT_EQ(relay->get_stats().route_count, 400);
+}
+
+TEST_F(RelayClientTest, RestartedRelaysRegainTheRoutesInUseFirst) {
+  for (std::uint32_t id = 1; id < 2200; ++id) client_.add_route(ConnectionId{id}, {}, now_);
+  add_link();
+  run_for(3s);
+  client_.record_route_use(ConnectionId{1100}, now_);
+  for (std::size_t index = 0; index < 3; ++index) start_relay(static_cast<ServerId>(index));
+  client_.refresh_bindings(kLink, now_);
+  run_for(250ms);
+  EXPECT_EQ(count_working_bindings(ConnectionId{1100}), 3);
 }
 
 TEST_F(RelayClientTest, RegistersARouteInOneOneWayDelayAndRepeatsALostUpdate) {
@@ -457,7 +484,7 @@ TEST_F(RelayClientTest, IdleDeviceLearnsOfAChangeOfServersAtOnce) {
   relays_[homes_[0]]->set_pool_map(fleet_.get_pool_map(), now_);
   transmit_output(*relays_[homes_[0]]);
   run_for(90ms);
-  EXPECT_EQ(client_.get_reported_epoch(), fleet_.get_pool_map()->get_epoch());
+  EXPECT_EQ(client_.poll_reported_epoch(), fleet_.get_pool_map()->get_epoch());
 }
 
 TEST_F(RelayClientTest, KeepsItsBindingsThroughAnOutageOfThirtySeconds) {
@@ -592,7 +619,7 @@ TEST_F(RelayClientTest, LeavesAServerThatIsRemovedFromThePool) {
   client_.handle_pool_map_change(now_);
   run_for(5s);
   EXPECT_EQ(get_bound_servers(), (std::set{homes_[1], homes_[2]}));
-  EXPECT_EQ(client_.get_reported_epoch(), fleet_.get_pool_map()->get_epoch());
+  EXPECT_EQ(client_.poll_reported_epoch(), fleet_.get_pool_map()->get_epoch());
 }
 
 }  // namespace

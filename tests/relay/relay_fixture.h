@@ -19,6 +19,12 @@ inline constexpr ConnectionId kOtherConnection{1};
 struct SentDatagram {
   UdpFlow flow;
   Bytes payload;
+
+  /// Returns whether `payload` is `packet` and a trailer.
+  [[nodiscard]] bool has_packet(ByteView packet) const {
+    return payload.size() == packet.size() + kHopTrailerSize &&
+           std::ranges::equal(ByteView(payload).first(packet.size()), packet);
+  }
 };
 
 /// Returns the message in `datagram`, whose views point into it. Throws if it has another type.
@@ -50,7 +56,7 @@ class RelayFixture : public ::testing::Test {
     Member member{identity,
                   derive_pool_keys(identity_.pool_secret, serial, identity.device_id),
                   parse_address(address),
-                  {.device = identity.device_id, .serial = serial}};
+                  {.device = identity.device_id, .serial = serial, .features = kSupportedFeatures}};
     update_routes(member, {.added = {{kConnection}}});
     return member;
   }
@@ -95,6 +101,26 @@ class RelayFixture : public ::testing::Test {
     return sent;
   }
 
+  /// Answers the challenges of other relays in `sent`, as those would. Returns the other datagrams,
+  /// and those that the answers release.
+  std::vector<SentDatagram> answer_relay_challenges(const std::vector<SentDatagram>& sent) {
+    std::vector<SentDatagram> others;
+    for (const SentDatagram& datagram : sent) {
+      std::optional<RelayMessage> message = decode_relay_message(datagram.payload);
+      auto* request = message ? std::get_if<ForwardRequest>(&*message) : nullptr;
+      if (request == nullptr || request->sender_serial != 0) {
+        others.push_back(datagram);
+        continue;
+      }
+      Bytes response(request->packet.begin(), request->packet.end());
+      response.front() = 2;
+      request->packet = response;
+      const Bytes reply = seal_message(*request, derive_forwarding_key(identity_.pool_secret, 0));
+      std::ranges::copy(exchange_datagram(datagram.flow.remote, reply), std::back_inserter(others));
+    }
+    return others;
+  }
+
   /// Sends the member's next bind request and keeps the cookie of the response.
   std::vector<SentDatagram> send_bind_request(Member& member) {
     auto sent = exchange_datagram(member.address, create_bind_request(member));
@@ -108,8 +134,10 @@ class RelayFixture : public ::testing::Test {
               BindStatus::kChallenge);
   }
 
+  /// Changes the tag of `packet` first, so that it is no duplicate.
   std::vector<SentDatagram> forward_packet(std::variant<BindingId, DeviceId> destination,
-                                           const Bytes& packet) {
+                                           Bytes& packet) {
+    randomize_tag(packet, random_);
     const ForwardRequest request{
         is_media_packet(packet) ? TrafficClass::kVoice : TrafficClass::kCheck, destination,
         alice_.request.serial, packet, needs_recent_proof_};
@@ -118,10 +146,10 @@ class RelayFixture : public ::testing::Test {
 
   /// Returns the addresses to which the relay sends `packet`.
   std::vector<SocketAddress> get_recipients(std::variant<BindingId, DeviceId> destination,
-                                            const Bytes& packet) {
+                                            Bytes& packet) {
     std::vector<SocketAddress> recipients;
     for (const SentDatagram& sent : forward_packet(destination, packet)) {
-      if (sent.payload == packet) recipients.push_back(sent.flow.remote);
+      if (sent.has_packet(packet)) recipients.push_back(sent.flow.remote);
     }
     return recipients;
   }

@@ -19,7 +19,12 @@ TEST_F(RelayServerTest, FansOutOnceAndOnlyToProvenRoutes) {
   const std::vector<SentDatagram> sent = fan_out(bindings, {});
   ASSERT_THAT(sent, SizeIs(1));
   EXPECT_EQ(sent[0].flow.remote, bob_.address);
-  EXPECT_TRUE(std::ranges::equal(decode_shared_packet(sent[0].payload).value().body, media_));
+  EXPECT_TRUE(std::ranges::equal(
+      decode_shared_packet(
+          ByteView(sent[0].payload).first(sent[0].payload.size() - kHopTrailerSize))
+          .value()
+          .body,
+      media_));
 
   EXPECT_THAT(fan_out(bindings, {}), IsEmpty());
   EXPECT_THAT(fan_out(bindings, {.relay = ServerId{1}, .sequence = 1}), IsEmpty());
@@ -31,7 +36,8 @@ TEST_F(RelayServerTest, FansOutOnceAndOnlyToProvenRoutes) {
 }
 
 TEST_F(RelayServerTest, PassesCopiesToOtherRelaysInTheSendersName) {
-  const std::vector<SentDatagram> sent = fan_out({BindingId{1}, BindingId{2}}, {}, ServerId{1});
+  const std::vector<SentDatagram> sent =
+      answer_relay_challenges(fan_out({BindingId{1}, BindingId{2}}, {}, ServerId{1}));
   ASSERT_THAT(sent, SizeIs(2));
   EXPECT_EQ(sent[1].flow.remote, parse_address("192.0.2.2:7401"));
   EXPECT_EQ(decode_as<ForwardRequest>(sent[1]).sender_serial, alice_.request.serial);
@@ -57,19 +63,21 @@ TEST_F(RelayServerTest, ForwardsThePacketAloneFromTheAddressThatTheDeviceBoundTo
 
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
   ASSERT_THAT(sent, SizeIs(1));
-  EXPECT_EQ(sent[0].payload, media_);
+  EXPECT_TRUE(sent[0].has_packet(media_));
   EXPECT_EQ(sent[0].flow, (UdpFlow{bob_.address, bound_local_address}));
 }
 
 TEST_F(RelayServerTest, HoldsChecksUntilTheAddressIsProven) {
   send_bind_request(bob_);
   EXPECT_THAT(forward_packet(bob_.get_binding_id(), check_), IsEmpty());
-  EXPECT_THAT(forward_packet(bob_.request.device, check_), IsEmpty());
+  Bytes other_check = check_;
+  EXPECT_THAT(forward_packet(bob_.request.device, other_check), IsEmpty());
   now_ += 100ms;
 
-  std::size_t released_count = 0;
-  for (const auto& sent : send_bind_request(bob_)) released_count += sent.payload == check_ ? 1 : 0;
-  EXPECT_EQ(released_count, 2);
+  const auto sent = send_bind_request(bob_);
+  ASSERT_THAT(sent, SizeIs(3));
+  EXPECT_TRUE(sent[1].has_packet(check_));
+  EXPECT_TRUE(sent[2].has_packet(other_check));
   EXPECT_THAT(send_bind_request(bob_), SizeIs(1));
 }
 
@@ -105,7 +113,7 @@ TEST_F(RelayServerTest, StopsMediaWithinFiveSecondsOfTheLastProofAndAsksForAnoth
   EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
 
   now_ += 50ms;
-  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+  EXPECT_TRUE(send_bind_request(bob_).back().has_packet(media_));
 }
 
 TEST_F(RelayServerTest, ProofThatWaitedThroughAPauseCountsFromItsArrival) {
@@ -178,7 +186,7 @@ TEST_F(RelayServerTest, StopsAtTheFirstRequestFromANewAddressAndResumesAtItsProo
   now_ += 60ms;
   const auto sent = send_bind_request(bob_);
   ASSERT_THAT(sent, SizeIs(2));
-  EXPECT_EQ(sent[1].payload, media_);
+  EXPECT_TRUE(sent[1].has_packet(media_));
   EXPECT_EQ(sent[1].flow.remote, bob_.address);
 }
 
@@ -197,6 +205,13 @@ TEST_F(RelayServerTest, DelayedProofDoesNotUndoAMove) {
 }
 
 TEST_F(RelayServerTest, ForwardsARouteOnlyToLinksWhoseProofIncludesIt) {
+  // Files go to the link that they name.
+  for (auto [packet, connection] :
+       {std::pair(&media_, kConnection), {&other_media_, kOtherConnection}}) {
+    ByteWriter writer(*packet);
+    encode_packet_header(
+        {.has_media = true, .space = PacketSpace::kFirstFile, .connection_id = connection}, writer);
+  }
   bind_member(bob_);
   Member other_link = bob_;
   other_link.address = parse_address("203.0.113.5:5000");
@@ -210,7 +225,19 @@ TEST_F(RelayServerTest, ForwardsARouteOnlyToLinksWhoseProofIncludesIt) {
   EXPECT_THAT(get_recipients(other_link.get_binding_id(), media_), ElementsAre(other_link.address));
   EXPECT_THAT(get_recipients(other_link.get_binding_id(), other_media_), IsEmpty());
   other_link.route_key = bob_.route_key;
-  EXPECT_EQ(send_bind_request(other_link).back().payload, other_media_);
+  EXPECT_TRUE(send_bind_request(other_link).back().has_packet(other_media_));
+}
+
+TEST_F(RelayServerTest, ForwardsVoiceOnlyToLinksWhoseProofIncludesItsRoute) {
+  bind_member(bob_);
+  Member other_link = bob_;
+  other_link.address = parse_address("203.0.113.5:5000");
+  other_link.request.link = LinkId{1};
+  bind_member(other_link);
+  update_routes(bob_, {.added = {{kOtherConnection}}});
+  send_bind_request(bob_);
+  send_bind_request(other_link);
+  EXPECT_THAT(get_recipients(other_link.get_binding_id(), other_media_), ElementsAre(bob_.address));
 }
 
 TEST_F(RelayServerTest, StopsARemovedRoute) {
@@ -272,24 +299,21 @@ TEST_F(RelayServerTest, AsksEveryDisplacedAddressForAProofWhenASecondCloneStops)
 TEST_F(RelayServerTest, MediaOfASuspendedLeaseWaitsForARecentProof) {
   bind_member(bob_);
   needs_recent_proof_ = true;
-  now_ += 149ms;
-  // The next proof is requested while the last one still admits media.
+  now_ += 290ms;
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), ElementsAre(bob_.address));
+  now_ += 11ms;
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
-  ASSERT_THAT(sent, SizeIs(2));
-  EXPECT_EQ(decode_as<ProofRequest>(sent[0]).link, bob_.request.link);
-  EXPECT_EQ(sent[1].payload, media_);
-  now_ += 1ms;
-  EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), SizeIs(0));
+  ASSERT_THAT(sent, SizeIs(1));
   bob_.request.cookie = decode_as<ProofRequest>(sent[0]).cookie;
   now_ += 60ms;
-  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+  EXPECT_TRUE(send_bind_request(bob_).back().has_packet(media_));
 }
 
 TEST_F(RelayServerTest, ProofThatRepeatsACookieIsNotRecent) {
   bind_member(bob_);
   needs_recent_proof_ = true;
   for (int index = 0; index < 2; ++index) {
-    now_ += kRecentProofAge;
+    now_ += 160ms;
     exchange_datagram(bob_.address, create_bind_request(bob_));
   }
   const auto sent = forward_packet(bob_.get_binding_id(), media_);
@@ -298,7 +322,7 @@ TEST_F(RelayServerTest, ProofThatRepeatsACookieIsNotRecent) {
   EXPECT_TRUE(request.requires_cookie);
   bob_.request.cookie = request.cookie;
   now_ += 60ms;
-  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+  EXPECT_TRUE(send_bind_request(bob_).back().has_packet(media_));
 }
 
 TEST_F(RelayServerTest, ProofWithoutTheCookieOfAnEarlierRequestIsNotRecent) {
@@ -311,11 +335,11 @@ TEST_F(RelayServerTest, ProofWithoutTheCookieOfAnEarlierRequestIsNotRecent) {
   ASSERT_THAT(sent, SizeIs(1));
   const auto request = decode_as<ProofRequest>(sent[0]);
 
-  now_ += kRecentProofAge;
+  now_ += 150ms;
   EXPECT_THAT(exchange_datagram(bob_.address, create_bind_request(bob_)), SizeIs(1));
-  EXPECT_NE(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+  EXPECT_FALSE(forward_packet(bob_.get_binding_id(), media_).back().has_packet(media_));
   bob_.request.cookie = request.cookie;
-  EXPECT_EQ(send_bind_request(bob_).back().payload, media_);
+  EXPECT_TRUE(send_bind_request(bob_).back().has_packet(media_));
 }
 
 TEST_F(RelayServerTest, FirstProofWithAnOldCookieIsNotRecent) {
@@ -323,12 +347,12 @@ TEST_F(RelayServerTest, FirstProofWithAnOldCookieIsNotRecent) {
   needs_recent_proof_ = true;
   now_ += 290ms;
   exchange_datagram(bob_.address, create_bind_request(bob_));
-  EXPECT_EQ(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
-  now_ += 10ms;
-  EXPECT_THAT(forward_packet(bob_.get_binding_id(), media_), SizeIs(0));
+  EXPECT_TRUE(forward_packet(bob_.get_binding_id(), media_).back().has_packet(media_));
+  now_ += 11ms;
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
 }
 
-TEST_F(RelayServerTest, RequestedProofIsRecentOnASlowLink) {
+TEST_F(RelayServerTest, ProofIsOnlyAsRecentAsItsCookie) {
   bind_member(bob_);
   needs_recent_proof_ = true;
   now_ += 1s;
@@ -336,7 +360,13 @@ TEST_F(RelayServerTest, RequestedProofIsRecentOnASlowLink) {
   bob_.request.cookie = decode_as<ProofRequest>(sent.at(0)).cookie;
   now_ += 600ms;
   send_bind_request(bob_);
-  EXPECT_EQ(forward_packet(bob_.get_binding_id(), media_).back().payload, media_);
+  EXPECT_THAT(get_recipients(bob_.get_binding_id(), media_), IsEmpty());
+}
+
+TEST_F(RelayServerTest, IgnoresABindRequestWithoutTheHopFeature) {
+  bob_.request.features = kFramePacketFeature;
+  EXPECT_THAT(send_bind_request(bob_), IsEmpty());
+  EXPECT_EQ(relay_.get_stats().malformed_count, 1);
 }
 
 TEST_F(RelayServerTest, RefusesRoutesBeyondTheLimitOfADevice) {

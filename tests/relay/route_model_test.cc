@@ -42,7 +42,9 @@ struct Process {
   Process(const Fleet& fleet, const DeviceIdentity& identity, const RouteMap& routes)
       : keys(derive_pool_keys(fleet.server.pool_secret, identity.certificate.serial,
                               identity.device_id)),
-        request{.device = identity.device_id, .serial = identity.certificate.serial},
+        request{.device = identity.device_id,
+                .serial = identity.certificate.serial,
+                .features = kSupportedFeatures},
         registration(routes) {}
 
   PoolKeys keys;
@@ -179,6 +181,7 @@ class Model {
   }
 
   std::optional<SocketAddress> find_recipient() {
+    randomize_tag(media_, random_);
     const ForwardRequest request{TrafficClass::kVoice, make_binding_id(fleet_.device.device_id, {}),
                                  peer_.request.serial, media_};
     relay_->handle_datagram({peer_address_},

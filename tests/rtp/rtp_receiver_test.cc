@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numbers>
 #include <random>
 
@@ -57,6 +58,36 @@ Arrivals send_tone(const StreamOptions& options = {}) {
   return arrivals;
 }
 
+/// `get_step` returns the timestamp's increase after each packet.
+Arrivals renumber_packets(Arrivals arrivals, const std::function<int()>& get_step,
+                          int sequence_step = 1) {
+  RtpHeader header = parse_rtp_header(arrivals.front().second).value_or(RtpHeader{});
+  for (auto& [time, datagram] : arrivals) {
+    datagram =
+        encode_rtp_packet({header, parse_rtp_packet(datagram).value_or(RtpPacket{}).payload});
+    header.sequence += sequence_step;
+    header.timestamp += get_step();
+  }
+  return arrivals;
+}
+
+Arrivals send_noise(RtpHeader header, std::size_t size, Duration interval, int timestamp_step,
+                    unsigned seed, Duration start = {}) {
+  std::mt19937 random(seed);
+  Arrivals arrivals;
+  for (int index = 0; index < 200; ++index, ++header.sequence, header.timestamp += timestamp_step) {
+    Bytes payload(size);
+    std::ranges::generate(payload, std::ref(random));
+    arrivals.emplace_back(start + index * interval, encode_rtp_packet({header, payload}));
+  }
+  return arrivals;
+}
+
+Arrivals delay_arrivals(Arrivals arrivals, Duration delay) {
+  for (auto& [time, datagram] : arrivals) time += delay;
+  return arrivals;
+}
+
 Arrivals join_arrivals(Arrivals first, const Arrivals& second) {
   first.insert(first.end(), second.begin(), second.end());
   return first;
@@ -65,6 +96,7 @@ Arrivals join_arrivals(Arrivals first, const Arrivals& second) {
 struct Playback {
   std::vector<float> samples;
   std::vector<Duration> send_times;
+  std::vector<Duration> end_times;
   Duration max_age{};
   int talkspurt_count = 0;
   std::string warning;  ///< The last one.
@@ -75,24 +107,27 @@ struct Playback {
   }
 };
 
-Playback play_datagrams(Arrivals arrivals) {
+/// The receiver does not run from 1 s until `stall_end_time`.
+Playback play_datagrams(Arrivals arrivals, Duration stall_end_time = {}) {
   std::ranges::stable_sort(arrivals, {}, &Arrivals::value_type::first);
   RtpReceiver receiver(kPayloadType);
   Playback playback;
   std::vector<float> samples(kFrameSampleCount);
   auto next = arrivals.begin();
   for (TimePoint now = kStartTime; now != kNever;) {
+    if (now >= kStartTime + 1s) now = std::max(now, kStartTime + stall_end_time);
     for (; next != arrivals.end() && kStartTime + next->first <= now; ++next) {
-      playback.warning =
-          std::string(receiver.add_datagram(next->second).value_or(playback.warning));
+      playback.warning = std::string(
+          receiver.add_datagram(next->second, kStartTime + next->first).value_or(playback.warning));
     }
-    while (const auto frame = receiver.get_buffer().take_frame(samples, now)) {
+    while (const auto frame = receiver.take_frame(samples, now)) {
       playback.samples.insert(playback.samples.end(), samples.begin(), samples.end());
       playback.send_times.push_back(now - kStartTime);
+      playback.end_times.push_back(frame->end_time - kStartTime);
       playback.max_age = std::max(playback.max_age, now - frame->end_time);
       playback.talkspurt_count += frame->ends_talkspurt ? 1 : 0;
     }
-    now = std::min(receiver.get_buffer().get_next_timeout(now),
+    now = std::min(receiver.get_next_timeout(now),
                    next != arrivals.end() ? kStartTime + next->first : kNever);
   }
   return playback;
@@ -189,6 +224,34 @@ TEST(RtpReceiverTest, PlaysASenderThatRestartsWithTheSameNumbers) {
   EXPECT_EQ(playback.count_frames(), 120);
 }
 
+TEST(RtpReceiverTest, PlaysEachRepetitionAfterTheRecordsOfTheFirstHaveExpired) {
+  for (const auto& [duration, first_interval, interval] :
+       {std::tuple(600ms, 11'000ms, 3000ms), std::tuple(600ms, 60'000ms, 3000ms),
+        std::tuple(9000ms, 10'500ms, 9500ms)}) {
+    const Arrivals clip = send_tone({.duration = duration});
+    Arrivals arrivals = clip;
+    for (int index = 0; index < 3; ++index) {
+      arrivals = join_arrivals(arrivals, delay_arrivals(clip, first_interval + index * interval));
+    }
+    EXPECT_EQ(play_datagrams(arrivals).count_frames(), 4 * duration / kFrameDuration)
+        << first_interval.count();
+  }
+}
+
+TEST(RtpReceiverTest, PlaysTheRepetitionOfAStreamThatBeganWithAJumpOfTheSequence) {
+  for (const std::uint16_t sequence : {5000, 60'000}) {
+    const Arrivals clip = send_tone({.header = {false, kPayloadType, sequence}, .start = 2s});
+    const Arrivals repeated = join_arrivals(clip, delay_arrivals(clip, 3s));
+    EXPECT_EQ(play_datagrams(join_arrivals(send_tone(), repeated)).count_frames(), 180) << sequence;
+  }
+}
+
+TEST(RtpReceiverTest, IgnoresTheCopyOfATalkspurtThatContinuesAStreamAfterALongPause) {
+  const Arrivals talkspurt = send_tone({.header = {true, kPayloadType, 54, 720'000}, .start = 15s});
+  const Arrivals copied = join_arrivals(talkspurt, delay_arrivals(talkspurt, 3s));
+  EXPECT_EQ(play_datagrams(join_arrivals(send_tone(), copied)).count_frames(), 120);
+}
+
 TEST(RtpReceiverTest, KeepsTheFirstOfTwoSimultaneousSources) {
   const Playback playback = play_datagrams(join_arrivals(
       send_tone(),
@@ -213,6 +276,39 @@ TEST(RtpReceiverTest, IgnoresWhatAccompaniesAStream) {
   EXPECT_EQ(playback.warning, "");
 }
 
+/// Returns four equal telephone events (RFC 4733) that fill their `interval` with packets.
+Arrivals send_telephone_events(std::uint8_t event, Duration interval, int clock_rate) {
+  Arrivals arrivals;
+  RtpHeader header{.payload_type = 101};
+  for (Duration time{}; time < 4 * interval; time += kFrameDuration, ++header.sequence) {
+    header.timestamp = static_cast<std::uint32_t>(time / interval * interval * clock_rate / 1s);
+    arrivals.emplace_back(time, encode_rtp_packet({header, Bytes{event, 10, 3, 0xc0}}));
+  }
+  return arrivals;
+}
+
+TEST(RtpReceiverTest, IgnoresRepeatedTelephoneEventsWithoutAudioBetweenThem) {
+  for (std::uint8_t event = 0; event <= 16; ++event) {
+    for (const int clock_rate : {8000, 48'000}) {
+      for (auto interval = 20ms; interval <= 300ms; interval += 20ms) {
+        const Playback playback =
+            play_datagrams(send_telephone_events(event, interval, clock_rate));
+        ASSERT_TRUE(playback.samples.empty() && playback.warning.empty())
+            << "event " << int{event} << ", " << clock_rate << " Hz, " << interval.count() << " ms";
+      }
+    }
+  }
+}
+
+TEST(RtpReceiverTest, AcceptsAnotherPayloadTypeWithShortPacketsOfTheSizeOfAnEvent) {
+  Arrivals arrivals;
+  for (std::uint16_t index = 0; index < 80; ++index) {
+    arrivals.emplace_back(index * 2500us, encode_rtp_packet({{false, 97, index, index * 120U},
+                                                             Bytes{0x80, 1, 2, 3}}));
+  }
+  EXPECT_EQ(play_datagrams(arrivals).count_frames(), 10);
+}
+
 TEST(RtpReceiverTest, NamesWhatItCannotPlay) {
   const auto send_other_codec = [](std::uint8_t payload_type) {
     std::mt19937 random(payload_type);
@@ -232,6 +328,117 @@ TEST(RtpReceiverTest, NamesWhatItCannotPlay) {
     EXPECT_TRUE(playback.samples.empty());
     EXPECT_THAT(playback.warning, HasSubstr(expected_warning));
   }
+}
+
+TEST(RtpReceiverTest, NoTimestampsAddDelayToAStreamInRealTime) {
+  const Arrivals orderly = send_tone({.duration = 4s});
+  std::mt19937 random(1);
+  const std::vector<std::function<int()>> step_functions{
+      [&] { return 480 + static_cast<int>(random() % 960); }, [] { return 1920; }, [] { return 0; },
+      [&] { return random() % 30 == 0 ? 480'000 : 960; },
+      [&] { return static_cast<int>(random()); }};
+  for (const auto& get_step : step_functions) {
+    EXPECT_EQ(play_datagrams(renumber_packets(orderly, get_step)).count_frames(), 200);
+    // Skipped sequence numbers look like loss.
+    EXPECT_LE(play_datagrams(renumber_packets(orderly, get_step, 2)).count_frames(), 203);
+  }
+}
+
+TEST(RtpReceiverTest, AStallOfTheReceiverAgesItsFramesAndLeavesNoDelay) {
+  const Arrivals arrivals = send_tone({.duration = 3s});
+  const Playback playback = play_datagrams(arrivals, /*stall_end_time=*/2s);
+  EXPECT_EQ(playback.end_times, play_datagrams(arrivals).end_times);
+  EXPECT_EQ(playback.send_times.at(149), 149 * kFrameDuration);
+}
+
+TEST(RtpReceiverTest, IgnoresCopiesAndReorderedPacketsAfterTheTalkspurt) {
+  const Arrivals original = send_tone({.duration = 400ms});
+  const Arrivals head(original.begin(), original.begin() + 10);
+  const Arrivals tail(original.begin() + 10, original.end());
+  for (const Arrivals& copies : {delay_arrivals(original, 250ms), delay_arrivals(original, 1500ms),
+                                 delay_arrivals(tail, 400ms), delay_arrivals(tail, 5s)}) {
+    const Playback playback = play_datagrams(join_arrivals(original, copies));
+    EXPECT_EQ(playback.count_frames(), 20);
+    EXPECT_EQ(playback.warning, "");
+  }
+  EXPECT_EQ(play_datagrams(join_arrivals(tail, delay_arrivals(head, 1s))).count_frames(), 10);
+}
+
+TEST(RtpReceiverTest, PlaysOtherAudioWithTheSameNumbersAtOnce) {
+  const Playback playback = play_datagrams(join_arrivals(
+      send_tone({.duration = 400ms}), send_tone({.start = 600ms, .amplitude = 0.3F})));
+  EXPECT_EQ(playback.count_frames(), 80);
+}
+
+TEST(RtpReceiverTest, AcceptsAnotherPayloadTypeWithInexactTimestamps) {
+  const Arrivals orderly = send_tone({.header = {.payload_type = 97}});
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    int error = 0;
+    const Playback playback = play_datagrams(renumber_packets(orderly, [&] {
+      const int previous_error = std::exchange(error, static_cast<int>(random() % 960));
+      return 960 + error - previous_error;
+    }));
+    EXPECT_EQ(playback.count_frames(), 60) << seed;
+    EXPECT_EQ(playback.warning, "");
+  }
+}
+
+TEST(RtpReceiverTest, PlaysNoOtherCodecWhoseTimestampsFitOpus) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    const RtpHeader header{.payload_type = 97};
+    for (const Arrivals& arrivals :
+         {send_noise(header, 50, 30ms, 240, seed), send_noise(header, 960, 10ms, 480, seed),
+          send_noise(header, 80, 20ms, 960, seed)}) {
+      const Playback playback = play_datagrams(arrivals);
+      EXPECT_TRUE(playback.samples.empty()) << seed;
+      EXPECT_THAT(playback.warning, HasSubstr("stream of Opus"));
+    }
+  }
+}
+
+TEST(RtpReceiverTest, WarnsIfASourceChangesItsCodec) {
+  for (const std::uint8_t payload_type : {std::uint8_t{98}, kPayloadType}) {
+    const Playback playback = play_datagrams(join_arrivals(
+        send_tone(), send_noise({false, payload_type, 54}, 38, 20ms, 160, 1, 1200ms)));
+    EXPECT_LE(playback.count_frames(), payload_type == kPayloadType ? 80 : 60);
+    EXPECT_THAT(playback.warning, HasSubstr("stream of Opus"));
+  }
+}
+
+TEST(RtpReceiverTest, QueuesANewSsrcBehindTheBurstOfThePreviousOne) {
+  Arrivals burst = send_tone();
+  for (auto& [time, datagram] : burst) time /= 4;
+  const Playback playback = play_datagrams(join_arrivals(
+      burst, send_tone({.header = {.payload_type = 111, .ssrc = 9}, .start = 350ms})));
+  EXPECT_EQ(playback.count_frames(), 120);
+  EXPECT_EQ(playback.warning, "");
+}
+
+TEST(RtpReceiverTest, KeepsTheFirstSourceWhateverTheBurstsJitterAndDurationsOfBoth) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    Arrivals first = send_tone({.duration = 2s});
+    Arrivals second = send_tone({.header = {.payload_type = 111, .ssrc = 9},
+                                 .start = 700ms,
+                                 .packet_sample_count = seed % 2 == 0 ? 240 : 960});
+    for (Arrivals* arrivals : {&first, &second}) {
+      const Duration interval = (1 + random() % 200) * 1ms;
+      for (auto& [time, datagram] : *arrivals) {
+        time = time / interval * interval + random() % 30 * 1ms;
+      }
+    }
+    for (auto& [time, datagram] : first) time += time > 1300ms ? 80ms : 0ms;
+    EXPECT_TRUE(play_datagrams(join_arrivals(first, second)).samples ==
+                play_datagrams(first).samples)
+        << seed;
+  }
+}
+
+TEST(RtpReceiverTest, IgnoresStunKeepalives) {
+  Bytes binding_indication{0x00, 0x11, 0, 0, 0x21, 0x12, 0xa4, 0x42};
+  binding_indication.resize(20);
+  EXPECT_EQ(play_datagrams({{0s, binding_indication}}).warning, "");
 }
 
 TEST(RtpReceiverTest, RefusesASenderThatIsFasterThanRealTime) {

@@ -1,21 +1,13 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "call_core/local_links.h"
 #include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
 
-// Calls that start, and links that change their behavior, on the core with flows.
+// Calls that start, and links that change their behavior.
 
 namespace roamlink::sim {
 namespace {
-
-class AttachmentTest : public testing::Test {
- protected:
-  void SetUp() override {
-    if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
-  }
-};
 
 constexpr RunTime kStartTime = 3s;
 const std::string kOnlyLte = "populations.phone.links=['lte']";
@@ -37,13 +29,13 @@ std::size_t count_lost_frames(const TestRun& run, Index stream, RunTime start_ti
 // The certificate takes one round trip of 52 ms, the handshake two, and the first frame one.
 constexpr Duration kMaxSetupDuration = 4 * 52ms + 30ms;
 
-TEST_F(AttachmentTest, CalleeDeliversTheFirstFramesWithoutAFurtherRoundTrip) {
+TEST(AttachmentTest, CalleeDeliversTheFirstFramesWithoutAFurtherRoundTrip) {
   const TestRun run({kOnlyLte, kSymmetricNat, "calls.pair.start_s=3"});
 
   EXPECT_LE(measure_setup(run), kMaxSetupDuration);
 }
 
-TEST_F(AttachmentTest, ServerThatHasJustDiedDoesNotDelayTheSetup) {
+TEST(AttachmentTest, ServerThatHasJustDiedDoesNotDelayTheSetup) {
   for (int server = 0; server < 3; ++server) {
     const TestRun run(
         {kOnlyLte, kSymmetricNat, "calls.pair.start_s=3",
@@ -53,7 +45,7 @@ TEST_F(AttachmentTest, ServerThatHasJustDiedDoesNotDelayTheSetup) {
   }
 }
 
-TEST_F(AttachmentTest, PortMappingOfAFormerPublicAddressIsNotAnnounced) {
+TEST(AttachmentTest, PortMappingOfAFormerPublicAddressIsNotAnnounced) {
   // The relays are too far for the deadline, and only the caller's challenges can pass both NATs.
   const TestRun run(
       {kOnlyLte, kSymmetricNat, "pool.core_delay_ms=50", "calls.pair.to='guest'",
@@ -64,7 +56,7 @@ TEST_F(AttachmentTest, PortMappingOfAFormerPublicAddressIsNotAnnounced) {
   EXPECT_EQ(count_lost_frames(run, 0, 13s), 0U);
 }
 
-TEST_F(AttachmentTest, ListenerWhoseWifiHoldsPacketsHearsEveryFrameOverLte) {
+TEST(AttachmentTest, ListenerWhoseWifiHoldsPacketsHearsEveryFrameOverLte) {
   for (const int hold_ms : {100, 300}) {
     for (const std::string nat : {"{port_restricted=1}", "{port_restricted=0, symmetric=1}"}) {
       const TestRun run(

@@ -42,6 +42,11 @@ TEST(StallCaseTest, StallsAfterAFailoverViolateAtMostSlowResume) {
   EXPECT_THAT(list_violations(world, run_case(world), Check::kSlowResume), testing::IsEmpty());
 }
 
+TEST(PoolPartitionTest, GroupLosesNoFrameOnceItsFailedHopsAreKnown) {
+  const Summary summary = run_case("group_in_pool_partition");
+  EXPECT_EQ(summary.find_ratio("on_time_ratio_steady"), 1);
+}
+
 TEST(CrewMoveTest, DeferredChecksTakeAtMostAThirdOfTheLinkInAnySecond) {
   const Summary summary = run_case("crew_attaches_to_tower");
   EXPECT_LE(std::ranges::max(list_values(summary, "check_link_share")), 1.0 / 3);

@@ -1,5 +1,4 @@
 #include "base/random.h"
-#include "call_core/local_links.h"
 #include "crypto/relay_authentication.h"
 #include "roamlink/transfer_manager.h"
 #include "sim/record/lease_checker.h"
@@ -83,21 +82,29 @@ TEST(CheckerTest, P1FiresIfARelayForwardsWithoutAProof) {
 }
 
 TEST(CheckerTest, P1FiresIfARelayForwardsForTheOneRoundTripBeforeAProof) {
-  if ((LocalLinks::get_features() & kHopFeature) != 0) GTEST_SKIP() << "the core has flows";
+  // A new address is challenged. After a NAT rebind, the first bind request is a proof already.
   for (const bool is_planted : {false, true}) {
     const TestRun run(
         {std::string("pool.forwards_without_proof=") + (is_planted ? "true" : "false"),
          "populations.phone.links=['lte']", "links.lte.nat={port_restricted=0, symmetric=1}",
-         make_fault("a", "nat_rebind", "indexes=[1], start_s=10")});
+         make_fault(
+             "a", "link_failure",
+             "indexes=[1], start_s=10, duration_s=0.1, signal_delay_s=0, has_new_address=true")});
     EXPECT_EQ(run.summary.violations.get_count(Check::kMediaWithoutLease) > 0, is_planted);
   }
 }
 
 TEST(CheckerTest, P1FiresIfARelayIgnoresUnansweredMediaOrHandovers) {
   EXPECT_EQ(count_takeover_violations(Check::kStrayMedia), 0U);
-  if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
-  for (const char* defect : {"pool.ignores_unanswered_media=true", "pool.ignores_handovers=true"})
-    EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {defect}), 0U) << defect;
+  EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {"pool.ignores_handovers=true"}), 0U);
+  // A speaker leaves a silent relay before its limit, if the pool has another.
+  const std::string single_server = "pool.server_count=1";
+  const std::string defect = "pool.ignores_unanswered_media=true";
+  EXPECT_EQ(count_takeover_violations(Check::kStrayMedia, {single_server}), 0U);
+  EXPECT_GT(count_takeover_violations(Check::kStrayMedia, {single_server, defect}), 0U);
+  EXPECT_GT(
+      count_takeover_violations(Check::kStrayMedia, {"pool.forwards_without_proof=true", defect}),
+      0U);
 }
 
 TEST(CheckerTest, P1CountsTheProofThatReachesTheRelayFirst) {

@@ -1,4 +1,4 @@
-// The work of a dispatcher must grow in proportion to its calls.
+// The work of a dispatcher must grow in proportion to its calls, and its peers must not silence it.
 
 #include <fmt/format.h>
 
@@ -38,6 +38,37 @@ void expect_linear_work(std::string_view fault_fields) {
   const double few_calls_count = count_advances_per_call(50, fault_fields);
   ASSERT_GT(few_calls_count, 0);
   EXPECT_LT(count_advances_per_call(400, fault_fields), 1.2 * few_calls_count);
+}
+
+/// Five talking calls, and 100 uploads from 5 s on, share a link of 2 Mbit/s.
+constexpr std::string_view kUploadScenario = R"(
+duration_s = 30
+measurement = { steady_start_s = 12, fault_s = 20, checks_resume = false }
+voice.talk_share = 1
+links.lte = { kind = "cellular", delay_ms = [15, 30], rate_mbit_s = 10, nat.symmetric = 1 }
+links.uplink = { kind = "wired", delay_ms = 5, rate_mbit_s = 2, queue_ms = 200 }
+populations.talker = { count = 5, links = ["lte"] }
+populations.sender = { count = 100, links = ["lte"], start_s = [0, 2] }
+populations.dispatcher.links = ["uplink"]
+calls.talk = { count = 5, from = "talker", to = "dispatcher", start_s = 2 }
+transfers.photo = { count = 100, from = "sender", to = "dispatcher", size_mb = 5, start_s = [5, 8] }
+)";
+
+Summary run_scenario(std::string_view scenario, const Overrides& overrides = {}) {
+  const World world =
+      unwrap(build_world(unwrap(parse_scenario(scenario, "dispatcher.toml", {overrides})), 1));
+  return analyze_run(world, run_simulation(world, {}).record);
+}
+
+TEST(DispatcherTest, UploadsOfManyPeersShareWhatVoiceLeaves) {
+  const Summary summary = run_scenario(kUploadScenario);
+  EXPECT_GE(summary.find_ratio("on_time_ratio_steady").value_or(0), 0.98);
+  EXPECT_GE(summary.find_ratio("file_link_utilization").value_or(0), 0.5);
+}
+
+TEST(DispatcherTest, FirstCallsPauseTheUploadsThatFillTheLink) {
+  const Summary summary = run_scenario(kUploadScenario, {"calls.talk.start_s=9"});
+  EXPECT_GE(summary.find_ratio("on_time_ratio_steady").value_or(0), 0.98);
 }
 
 TEST(DispatcherTest, WorkPerCallAfterAnOutageIsIndependentOfTheCallCount) {

@@ -1,9 +1,7 @@
 #include <fmt/format.h>
 
-#include "call_core/local_links.h"
 #include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
-#include "wire/features.h"
 
 // Files beside calls, with whole endpoints in virtual time.
 
@@ -82,12 +80,8 @@ TEST(FileRateTest, YieldsToCallBehindPolicer) {
   EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.99);
 }
 
-class SecondCoreFileRateTest : public testing::Test {
+class UploadRateTest : public testing::Test {
  protected:
-  void SetUp() override {
-    if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the first core";
-  }
-
   /// Runs an upload over LTE alone, and measures it from its start for `duration_s`.
   static TestRun run_upload(int duration_s, const Overrides& overrides) {
     Overrides all = {
@@ -111,18 +105,18 @@ class SecondCoreFileRateTest : public testing::Test {
   }
 };
 
-TEST_F(SecondCoreFileRateTest, FillsALongPathWithinItsFirstSeconds) {
+TEST_F(UploadRateTest, FillsALongPathWithinItsFirstSeconds) {
   const TestRun run =
       run_upload(5, {"calls.enabled=false", "links.lte.delay_ms=50", "links.lte.loss=0.01"});
   EXPECT_GE(get_utilization(run), 0.6);
 }
 
-TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughPausesOfTheUplink) {
+TEST_F(UploadRateTest, KeepsItsRateThroughPausesOfTheUplink) {
   EXPECT_GE(get_utilization(run_upload(20, {"calls.enabled=false", make_pausing_uplink()})), 0.8);
 }
 
 // A busy machine delays packets like this.
-TEST_F(SecondCoreFileRateTest, DeviceWithTwoPeersLeavesItsNewLinkToVoiceAfterAMove) {
+TEST_F(UploadRateTest, DeviceWithTwoPeersLeavesItsNewLinkToVoiceAfterAMove) {
   const TestRun run(
       add_upload({"duration_s=20", "measurement.window_s=4", "links.lte.rate_mbit_s=3",
                   "populations.other={count=1, links=['wired']}",
@@ -132,7 +126,7 @@ TEST_F(SecondCoreFileRateTest, DeviceWithTwoPeersLeavesItsNewLinkToVoiceAfterAMo
   EXPECT_LE(run.summary.sent_bytes.at(2)[to_underlying(TrafficClass::kFile)], 500000U);
 }
 
-TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughStallsBesideACall) {
+TEST_F(UploadRateTest, KeepsItsRateThroughStallsBesideACall) {
   const TestRun run =
       run_upload(15, {"links.lte.stall_interval_s=0.3", "links.lte.max_stall_ms=50"});
   EXPECT_GE(get_utilization(run), 0.7);
@@ -140,7 +134,7 @@ TEST_F(SecondCoreFileRateTest, KeepsItsRateThroughStallsBesideACall) {
 }
 
 // Each hop of a busy machine adds a scheduling delay, whatever the rate.
-TEST_F(SecondCoreFileRateTest, DoesNotStarveBesideACallWhenEveryPacketIsDelayed) {
+TEST_F(UploadRateTest, DoesNotStarveBesideACallWhenEveryPacketIsDelayed) {
   std::vector<int> delays_ms(560);  // For each 10 ms, until just after the start.
   for (int index = 0; index < 2500; ++index) delays_ms.push_back(5 + std::abs(index % 20 - 10));
   const TestRun run =
@@ -149,13 +143,13 @@ TEST_F(SecondCoreFileRateTest, DoesNotStarveBesideACallWhenEveryPacketIsDelayed)
   EXPECT_GE(get_utilization(run), 0.15) << "1 MB in a minute";
 }
 
-TEST_F(SecondCoreFileRateTest, UsesAPathWithARoundTripOfThreeSeconds) {
+TEST_F(UploadRateTest, UsesAPathWithARoundTripOfThreeSeconds) {
   const TestRun run = run_upload(90, {"calls.enabled=false", "links.lte.delay_ms=1600",
                                       "links.lte.rate_mbit_s=2", "links.lte.queue_ms=1000"});
   EXPECT_GE(get_utilization(run), 0.3);
 }
 
-TEST_F(SecondCoreFileRateTest, RegainsItsRateAfterAnAddressChange) {
+TEST_F(UploadRateTest, RegainsItsRateAfterAnAddressChange) {
   const TestRun run = run_upload(
       8,
       {"calls.enabled=false", "transfers.a.start_s=1",

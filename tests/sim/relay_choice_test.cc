@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "call_core/local_links.h"
 #include "sim/analysis/stream_history.h"
 #include "sim/test_scenario.h"
 
@@ -9,13 +8,6 @@
 
 namespace roamlink::sim {
 namespace {
-
-class RelayChoiceTest : public testing::Test {
- protected:
-  void SetUp() override {
-    if ((LocalLinks::get_features() & kHopFeature) == 0) GTEST_SKIP() << "the core has no flows";
-  }
-};
 
 constexpr std::uint64_t kSeedCount = 10;
 const std::string kOnlyLte = "populations.phone.links=['lte']";
@@ -37,7 +29,7 @@ std::int64_t find_longest_gap_ms(const TestRun& run, RunTime start_time) {
   return longest / 1ms;
 }
 
-TEST_F(RelayChoiceTest, DeadRelayCostsAtMostFourFrames) {
+TEST(RelayChoiceTest, DeadRelayCostsAtMostFourFrames) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run({kOnlyLte, kSymmetricNat, "pool.server_count=12",
                        make_zone_crash(static_cast<int>(seed % 3), 10)},
@@ -46,7 +38,7 @@ TEST_F(RelayChoiceTest, DeadRelayCostsAtMostFourFrames) {
   }
 }
 
-TEST_F(RelayChoiceTest, CallWithOneTimelyRelayLosesNoFrameWithItsSite) {
+TEST(RelayChoiceTest, CallWithOneTimelyRelayLosesNoFrameWithItsSite) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run({kOnlyLte, "links.lte.delay_ms=30", "voice.talk_share=0.2", kThreeSites,
                        make_zone_crash(0, 10)},
@@ -55,7 +47,7 @@ TEST_F(RelayChoiceTest, CallWithOneTimelyRelayLosesNoFrameWithItsSite) {
   }
 }
 
-TEST_F(RelayChoiceTest, CallReturnsToADirectPathAfterAMoveWithoutItsSite) {
+TEST(RelayChoiceTest, CallReturnsToADirectPathAfterAMoveWithoutItsSite) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run(
         {kOnlyLte, "links.lte.delay_ms=30", kThreeSites, make_zone_crash(0, 10),
@@ -67,7 +59,7 @@ TEST_F(RelayChoiceTest, CallReturnsToADirectPathAfterAMoveWithoutItsSite) {
   }
 }
 
-TEST_F(RelayChoiceTest, SpeakerNoticesItsNatRebindBeforeThePeerTalks) {
+TEST(RelayChoiceTest, SpeakerNoticesItsNatRebindBeforeThePeerTalks) {
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const TestRun run(
         {kOnlyLte, kSymmetricNat, "pool.server_count=12", "voice.talk_share=0",

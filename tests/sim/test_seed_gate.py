@@ -7,6 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.sim.seed_gate.known_failures import load_known_failures
+from tests.sim.seed_gate.ranges import RANGES_PATH
+
 REPOSITORY = Path(__file__).parents[2]
 RANGES = "[small]\noriginal_seeds = [[1, 2]]\nadded_seeds = [[3, 6]]\n"
 # Prints a summary in which the even seeds fail CHECK.
@@ -81,6 +84,40 @@ def test_safety_check_cannot_have_a_ceiling(run_gate, write_simulator, check):
     result = run_gate(simulator, f"{RANGES}all_ceilings = {{ {check} = 3 }}")
     assert result.returncode == 2
     assert "cannot have a ceiling" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("check", "set_name", "max_value", "expected_status"),
+    [
+        ("slow_resume", "original", 1, 0),
+        ("slow_resume", "original", 0, 1),
+        ("slow_resume", "all", 3, 1),
+        ("stray_media", "original", 1, 1),
+        ("late_frame", "original", 1, 1),
+    ],
+)
+def test_known_row_excuses_only_itself_up_to_its_bound(
+    run_gate, write_simulator, tmp_path, check, set_name, max_value, expected_status
+):
+    (tmp_path / "known_failures.toml").write_text(
+        f"rows = [{{ issue = 'bug-1', range_name = 'small', set_name = '{set_name}', "
+        f"label = '{check}', max_value = {max_value} }}]"
+    )
+    result = run_gate(write_simulator(check), RANGES, "--original-seeds")
+    assert result.returncode == expected_status
+    assert ("XFAIL" in result.stdout) == (expected_status == 0)
+
+
+@pytest.mark.parametrize(
+    ("check", "seeds", "expected_status"),
+    [("late_frame", [2, 4, 6], 0), ("late_frame", [1, 2, 4], 1), ("stray_media", [2, 4, 6], 1)],
+)
+def test_known_late_seed_excuses_no_other_seed_or_check(
+    run_gate, write_simulator, tmp_path, check, seeds, expected_status
+):
+    entries = (f"{{ issue = 'bug-1', range_name = 'small', seed = {seed} }}" for seed in seeds)
+    (tmp_path / "known_failures.toml").write_text(f"late_seeds = [{', '.join(entries)}]")
+    assert run_gate(write_simulator(check), RANGES).returncode == expected_status
 
 
 @pytest.mark.parametrize("script", ["#!/bin/bash\nkill -KILL $$", "#!/bin/bash\nexit 0"])
@@ -169,3 +206,11 @@ def test_printed_command_reproduces_a_planted_defect(run_gate, build_directory, 
     command = failure[2].replace("SEED", failure[1])
     rerun = subprocess.run(command, shell=True, cwd=tmp_path, capture_output=True, text=True)
     assert "media_without_lease" in rerun.stdout
+
+
+def test_every_mark_of_the_gate_names_a_known_issue():
+    known_failures = load_known_failures(RANGES_PATH)
+    readme = (REPOSITORY / "README.md").read_text()
+    issues = {each.issue for each in (*known_failures.rows, *known_failures.late_seeds)}
+    assert {issue for issue in issues if f"\n| {issue} |" not in readme} == set()
+    assert {each.issue for each in known_failures.late_seeds} <= {"clock-1", "clock-2"}

@@ -22,6 +22,8 @@ from lab.services import NameServer
 FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures"
 # Transfer records hold absolute paths. /run is private to the lab, so these can be constant.
 SOURCE_PATH = Path("/run/source.txt")
+DELIVERED_PATH = Path("/run/delivered.txt")
+QUEUED_PATH = Path("/run/queued.txt")
 RECEIVE_DIRECTORY = Path("/run/received")
 SOURCE_CONTENTS = "".join(f"{index:7}{'.' * 1016}\n" for index in range(3000))
 STREAM_CONTENTS = "The north bridge is closed."
@@ -50,7 +52,9 @@ class Scenario:
         (self.state / "source.txt").write_text(SOURCE_CONTENTS)
         lab.sandbox.run_script(f"""
             cp '{self.state}/source.txt' {SOURCE_PATH}
-            touch --date=@1000000000 {SOURCE_PATH}""")
+            echo delivered > {DELIVERED_PATH}
+            echo queued > {QUEUED_PATH}
+            touch --date=@1000000000 {SOURCE_PATH} {DELIVERED_PATH} {QUEUED_PATH}""")
 
     def _create_phone(self, name, fleet_directory):
         phone = Phone(self.lab.sandbox, name, fleet_directory / "devices" / name)
@@ -115,11 +119,12 @@ class Scenario:
         return process.events[-1]["size_bytes"]
 
     def interrupt_transfer(self):
-        """Kills both phones when most of a file is acknowledged."""
+        """Kills both phones when one file is delivered, and most of another is acknowledged."""
         self.alice.wifi.set_profile(SLOW_LINK)
         self.bob.start()
         self.alice.start()
-        send = self.alice.start_transfer(self.bob, SOURCE_PATH)
+        send = self.alice.start_transfer(self.bob, DELIVERED_PATH, SOURCE_PATH)
+        send.wait_for_event("transfer_completed")
         wait_until(
             lambda: any(
                 event["acknowledged_bytes"] > len(SOURCE_CONTENTS) * 0.7
@@ -136,6 +141,7 @@ class Scenario:
         self.enroll_devices()
         self.fleet.start_servers()
         self.interrupt_transfer()
+        self.bob.start_command("send", "alice", QUEUED_PATH, "--timeout=1").wait_for_exit()
         expected = {
             "lookup": self.alice.run_command("lookup", "bob"),
             "devices": self.list_devices(),
@@ -144,6 +150,8 @@ class Scenario:
             server.process.kill()
         (self.state / "expected.json").write_text(json.dumps(expected))
         self.lab.sandbox.run_script(f"cp -r {RECEIVE_DIRECTORY} '{self.state}/inbox'")
+        for reserve_path in self.state.glob("*/devices/*/transfers/reserve-*"):
+            reserve_path.unlink()  # 2 MiB of random bytes, which nothing reads.
         with tarfile.open(path, "x:xz") as archive:
             for name in ("fleet", "moved-fleet", "inbox", "expected.json"):
                 archive.add(self.state / name, name)

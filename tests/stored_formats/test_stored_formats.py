@@ -4,13 +4,19 @@ import pytest
 
 from lab import Lab, wait_until
 from tests.stored_formats.scenario import (
+    DELIVERED_PATH,
     FIXTURE_DIRECTORY,
+    QUEUED_PATH,
     RECEIVE_DIRECTORY,
     SOURCE_CONTENTS,
     SOURCE_PATH,
     STREAM_CONTENTS,
     Scenario,
 )
+
+FIXTURE_NAMES = sorted(path.name for path in FIXTURE_DIRECTORY.iterdir())
+DATABASE_FIXTURE_NAMES = FIXTURE_NAMES[FIXTURE_NAMES.index("0.4.0.tar.xz") :]
+"""Only these have a queued and a delivered file."""
 
 
 @pytest.fixture
@@ -19,7 +25,7 @@ def scenario(tmp_path):
         yield Scenario(lab)
 
 
-@pytest.fixture(params=sorted(path.name for path in FIXTURE_DIRECTORY.iterdir()))
+@pytest.fixture(params=FIXTURE_NAMES)
 def expected(request, scenario):
     return scenario.restore_fixture(FIXTURE_DIRECTORY / request.param)
 
@@ -54,6 +60,25 @@ def test_transfer_resumes_from_stored_offset(scenario, expected):
     assert scenario.alice.wifi.get_counters().sent_bytes < len(SOURCE_CONTENTS)
     received = scenario.bob.run_script(f"cat {RECEIVE_DIRECTORY / SOURCE_PATH.name}")
     assert received == SOURCE_CONTENTS
+
+
+@pytest.mark.parametrize("expected", DATABASE_FIXTURE_NAMES, indirect=True)
+def test_queued_file_arrives_and_delivered_file_makes_no_second_copy(scenario, expected):
+    scenario.fleet.start_servers()
+    scenario.bob.start()
+    scenario.alice.start()
+    scenario.alice.process.wait_for_event("file_received")
+    assert scenario.alice.run_script(f"cat {RECEIVE_DIRECTORY / QUEUED_PATH.name}") == "queued\n"
+    scenario.alice.start_transfer(scenario.bob, DELIVERED_PATH).wait_for_success()
+    assert scenario.bob.run_script(f"cat {RECEIVE_DIRECTORY}/delivered*") == "delivered\n"
+
+
+def test_revocation_lasts(scenario, expected):
+    scenario.fleet.start_servers()
+    scenario.alice.start()
+    lookup = scenario.alice.start_command("lookup", "carol")
+    assert lookup.wait_for_exit() == 1
+    assert "revoked" in lookup.stderr_path.read_text()
 
 
 def test_stream_continues_after_its_stored_bytes(scenario, expected):

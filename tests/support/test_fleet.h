@@ -30,6 +30,15 @@ inline std::vector<ServerSpec> make_server_specs(std::size_t server_count,
   return specs;
 }
 
+/// As `make_server_specs`, and also at [2001:db8::1]:7400, ... Precondition: `server_count` < 10.
+inline std::vector<ServerSpec> make_dual_stack_specs(std::size_t server_count) {
+  std::vector<ServerSpec> specs = make_server_specs(server_count);
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    specs[index].addresses.push_back(parse_address(fmt::format("[2001:db8::{}]:7400", index + 1)));
+  }
+  return specs;
+}
+
 inline FleetAuthority create_test_fleet(RandomSource& random, std::size_t server_count = 3) {
   return FleetAuthority::create(make_server_specs(server_count), random).value();
 }

@@ -95,13 +95,53 @@ TEST(MigrationTest, KeepsEveryRecordThroughACrashAtAnyOperation) {
   }
 }
 
-TEST(MigrationTest, FullDiskOrUnreadableFileDelaysItAndLosesNothing) {
+TEST(MigrationTest, UnreadableOrUndeletableFileDelaysOnlyItsOwnRecords) {
+  VirtualFileSystem original;
+  const std::vector<TransferRecord> expected = put_legacy_files(original);
+  for (const std::string& path : original.list_paths()) {
+    if (!path.starts_with(kRecordDirectory + "/")) continue;
+    for (const bool is_readable : {false, true}) {
+      SCOPED_TRACE(fmt::format("{}, readable {}", path, is_readable));
+      VirtualFileSystem disk;
+      disk.restore_snapshot(original.take_snapshot());
+      is_readable ? disk.set_undeletable_prefix(path) : disk.set_unreadable_prefix(path);
+      TransferStore store(kRecordDirectory);
+      std::vector<TransferRecord> records = load_records(disk, store);
+      if (path.ends_with(".transfer")) {
+        const std::optional<Error> error = store.get_migration_error();
+        EXPECT_THAT(error ? tl::unexpected(*error) : Result<void>(), IsError(ErrorCode::kIo, path));
+        EXPECT_GE(records.size(), expected.size() - 1);
+      }
+      // No file that remains brings back a record that was returned.
+      for (const TransferRecord& record : records) {
+        // Record 4 counts only while record 1 exists.
+        if (record.id == TransferId{1} && path == get_legacy_path(TransferId{4})) continue;
+        EXPECT_THAT(store.commit_change(disk, {.removed_ids = {record.id}}), IsOk());
+      }
+      disk.set_undeletable_prefix("");
+      disk.set_unreadable_prefix("");
+      std::ranges::copy(load_records(disk, store), std::back_inserter(records));
+      EXPECT_THAT(records, testing::UnorderedElementsAreArray(expected));
+      EXPECT_FALSE(store.get_migration_error());
+    }
+  }
+}
+
+TEST(MigrationTest, RecordKeepsItsAgeInASecondUpgrade) {
+  VirtualFileSystem disk;
+  ASSERT_THAT(TransferStore(kRecordDirectory).commit_change(disk, {.rows = {.uptimes = {{200h}}}}),
+              IsOk());
+  put_legacy_record(disk, make_record(1));
+  put_bytes(disk, kRecordDirectory + "/uptime", Bytes{0, 0, 1, 0, 0xff, 0xff, 0xfe, 0xff});
+  TransferStore store(kRecordDirectory);
+  EXPECT_EQ(store.load_rows(disk)->records.at(0).save_uptime, 200h - 256s);
+  EXPECT_EQ(store.get_uptime(), 200h);
+}
+
+TEST(MigrationTest, FullDiskDelaysItAndLosesNothing) {
   VirtualFileSystem disk;
   const std::vector<TransferRecord> expected = put_legacy_files(disk);
   TransferStore store(kRecordDirectory);
-  disk.set_unreadable_prefix(get_legacy_path(TransferId{4}));
-  EXPECT_THAT(store.load_rows(disk), IsError(ErrorCode::kIo, to_string(TransferId{4})));
-  disk.set_unreadable_prefix("");
   disk.set_capacity(0);
   EXPECT_THAT(store.load_rows(disk), IsError(ErrorCode::kLimitExceeded, "no space"));
   disk.set_capacity(1 << 20);

@@ -115,6 +115,72 @@ TEST_F(ReceiveDirectoryTest, FileThatWaitsForTheMountCanBeCancelled) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kCancelledByPeer));
 }
 
+TEST_F(ReceiveDirectoryTest, CancellationOfAWaitingFileIsReportedOnlyOnceItIsStored) {
+  unmount_card();
+  const TransferId id = create_and_send("map", kFileSize);
+  network.run_for(10s);
+  bob.get_disk().set_read_only(true);
+  ASSERT_THAT(bob.get_manager().cancel_transfer(id, get_time()), IsOk());
+  Result<void> synced;
+  bob.get_manager().request_sync([&](Result<void> result) { synced = std::move(result); });
+  network.run_for(10s);
+  EXPECT_THAT(synced, IsError(ErrorCode::kIo, "read-only"));
+  EXPECT_THAT(list_failures(bob), Each(TransferFailure::kReceiverIoError));
+  EXPECT_THAT(list_failures(alice), Each(TransferFailure::kReceiverIoError));
+  bob.get_disk().set_read_only(false);
+  network.run_for(10s);
+  EXPECT_EQ(list_failures(bob).back(), TransferFailure::kCancelled);
+}
+
+TEST(UndecidedRenameTest, DeliveredFileIsNeverReportedAsCancelledOrExpired) {
+  for (const bool is_replaced : {false, true}) {
+    for (const bool cancels : {false, true}) {
+      for (std::uint64_t operation_index = 0; !testing::Test::HasFailure(); ++operation_index) {
+        SCOPED_TRACE(fmt::format("{}, {}, operation {}", is_replaced, cancels, operation_index));
+        CardWorld world;
+        const TransferId id = world.create_and_send("map", 1000);
+        if (!world.crash_receiver(operation_index)) break;
+        if (world.bob.get_disk().find_node("/inbox/map") == nullptr) continue;
+        world.alice.kill();
+        world.unmount_card();
+        if (is_replaced) world.mount_empty_card();
+        world.bob.get_settings().expiry = 1min;
+        world.bob.start();
+        world.network.run_for(1s);
+        if (cancels) std::ignore = world.bob.get_manager().cancel_transfer(id, world.get_time());
+        world.network.run_for(90s);
+        if (!is_replaced) world.mount_card();
+        world.network.run_for(10s);
+        if (world.bob.count_events<FileReceivedEvent>() > 0) {
+          EXPECT_THAT(list_failures(world.bob), IsEmpty());
+          continue;
+        }
+        EXPECT_TRUE(is_replaced);
+        ASSERT_THAT(list_failures(world.bob), ElementsAre(TransferFailure::kReceiverIoError));
+        EXPECT_THAT(world.bob.get_events<TransferFailedEvent>().back().message,
+                    HasSubstr("may have been delivered"));
+      }
+    }
+  }
+}
+
+TEST(NewReceiveDirectoryTest, ItsMountIsExpectedFromTheFirstStart) {
+  ReceiverWorld world;
+  VirtualFileSystem& disk = world.bob.get_disk();
+  ASSERT_THAT(disk.create_directory("/card", {}), IsOk());
+  disk.set_mount_point("/card");
+  world.bob.get_settings().receive_directory = "/card/inbox";
+  ReceiverWorld::restart_device(world.bob);
+  world.network.run_for(1s);
+  EXPECT_THAT(disk.list_directory("/card/inbox").value_or(std::vector<std::string>()),
+              ElementsAre(EndsWith(".identity")));
+  world.move_directory("/card/inbox", "/detached");
+  disk.set_mount_point("");
+  world.create_and_send("map", 1000);
+  EXPECT_FALSE(world.wait_for_completion());
+  EXPECT_THAT(disk.list_directory("/card").value(), IsEmpty());
+}
+
 TEST_F(ReceiveDirectoryTest, FileStartsAgainAtOnceOnAnotherCard) {
   interrupt_transfer();
   unmount_card();

@@ -790,7 +790,7 @@ TEST_F(SenderStorageTest, FailedConfirmationAttemptLeavesTheFilesUnconfirmed) {
 }
 
 TEST_F(SenderStorageTest, KillBeforeTheLastDeletionOfAConfirmationConfirmsNothing) {
-  std::size_t confirmed_kill_count = 0;
+  std::vector<bool> confirmations;
   for (std::uint64_t operation_count = 0; operation_count < 60; ++operation_count) {
     TransferWorld world;
     std::vector<TransferId> ids(20);
@@ -804,9 +804,12 @@ TEST_F(SenderStorageTest, KillBeforeTheLastDeletionOfAConfirmationConfirmsNothin
     if (!world.network.run_until([&] { return disk.is_halted(); }, 1s)) break;
     disk.set_operation_limit(std::nullopt);
     restart_device(world.alice);
-    if (world.send_file("0") != ids[0]) ++confirmed_kill_count;
+    confirmations.push_back(world.send_file("0") != ids[0]);
   }
-  EXPECT_EQ(confirmed_kill_count, 1);  // During the sync of the commit.
+  // The commit counts from the sync of the primary, which as many operations on the copy follow.
+  std::vector<bool> expected(confirmations.size() / 2 - 1, false);
+  expected.resize(confirmations.size(), true);
+  EXPECT_EQ(confirmations, expected);
 }
 
 TEST_F(SenderStorageTest, SendsOnAFullDiskAfterAKillDuringAConfirmation) {

@@ -72,6 +72,18 @@ TEST_F(StoredEventTest, TemporaryEndpointLeavesAFailureToTheUsualOne) {
   EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kDiskFull));
 }
 
+TEST_F(StoredEventTest, TemporaryReceiverLeavesTheSendersCancellationToTheUsualOne) {
+  const TransferId id = create_and_send("map", kFileSize);
+  ASSERT_TRUE(wait_for_progress(1));
+  restart_device(bob, [](TransferSettings& settings) { settings.is_temporary = true; });
+  ASSERT_TRUE(alice.get_manager().cancel_transfer(id, get_time()));
+  network.run_for(1min);
+  EXPECT_THAT(list_failures(bob), IsEmpty());
+  restart_device(bob, [](TransferSettings& settings) { settings.is_temporary = false; });
+  network.run_for(1s);
+  EXPECT_THAT(list_failures(bob), ElementsAre(TransferFailure::kCancelledByPeer));
+}
+
 TEST_F(StoredEventTest, SubmissionWithdrawsTheFailureOfAnEarlierRun) {
   const TransferId id = fail_without_event();
   alice.start();

@@ -12,6 +12,7 @@ namespace roamlink::test {
 
 inline const std::string kRecordDirectory = "/state/transfers";
 inline const std::string kDatabasePath = kRecordDirectory + "/transfers.db";
+inline const std::string kDatabaseCopyPath = kDatabasePath + ".copy";
 
 /// Returns what a start would load from `disk`, without changing it.
 inline StoreRows read_stored_rows(VirtualFileSystem& disk) {
@@ -84,8 +85,9 @@ inline void put_legacy_record(VirtualFileSystem& disk, const TransferRecord& rec
 /// Deletes the database of the stopped `device`, and returns its records.
 inline std::vector<StoredTransferRecord> take_stored_records(TestDevice& device) {
   StoreRows rows = read_stored_rows(device.get_disk());
-  for (const std::string& path : {kDatabasePath, kDatabasePath + "-wal"}) {
+  for (const std::string& path : {kDatabasePath, kDatabaseCopyPath}) {
     EXPECT_TRUE(device.get_disk().remove_file(path));
+    EXPECT_TRUE(device.get_disk().remove_file(path + "-wal"));
   }
   return std::move(rows.records);
 }

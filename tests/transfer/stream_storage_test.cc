@@ -86,6 +86,40 @@ TEST_F(StreamStorageTest, CannotFinishAfterAWriteThatWasNotStored) {
   expect_content();
 }
 
+TEST_F(StreamStorageTest, WriteDoesNotRecreateADeletedSpool) {
+  ASSERT_THAT(alice.get_disk().remove_file(spool_path_), IsOk());
+  write_part(2);
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice));
+  EXPECT_EQ(alice.get_disk().find_node(spool_path_), nullptr);
+  EXPECT_EQ(alice.get_events<StreamWritableEvent>().back().stored_bytes, kPartSize);
+}
+
+TEST_F(StreamStorageTest, WritesToAnotherMountAreNotDurable) {
+  const TransferId empty_id = alice.get_manager().open_stream("bob", "other", get_time()).value();
+  bob.kill();
+  network.run_for(1s);
+  VirtualFileSystem& disk = alice.get_disk();
+  const SparseContent spool = disk.find_node(spool_path_)->content;
+  const std::string log_path = "/state/transfers/transfers.db-wal";
+  disk.set_mount_point("/state");
+  ASSERT_THAT(disk.replace_file(log_path, "/state/log"), IsOk());
+  write_part(2);
+  ASSERT_TRUE(alice.get_manager().write_stream(empty_id, 0, Bytes(10), get_time()));
+  ASSERT_TRUE(wait_for_events<TransferFailedEvent>(alice, 2));
+  EXPECT_EQ(disk.find_node(get_partial_path("/state/transfers", empty_id)), nullptr);
+
+  disk.set_mount_point("");
+  ASSERT_THAT(disk.replace_file("/state/log", log_path), IsOk());
+  disk.put_file(spool_path_, spool);
+  ASSERT_EQ(open_stream(), id_);
+  network.run_for(5s);
+  ASSERT_EQ(alice.get_events<StreamWritableEvent>().back().stored_bytes, kPartSize);
+  content_.resize(kPartSize);
+  write_part(3);
+  bob.start();
+  expect_delivery();
+}
+
 TEST_F(StreamStorageTest, ShutdownStoresTheAcceptedBytesAndTheEnd) {
   write_part(2);
   write_part(3);

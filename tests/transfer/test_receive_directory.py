@@ -82,6 +82,48 @@ def test_partial_file_resumes_after_a_late_mount(alice, bob, card, tmp_path):
 
 
 @requires_root
+def test_lazy_unmount_as_a_file_starts_keeps_the_mount_expected(alice, bob, card, report):
+    start_once_with_card(bob, card)
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        options = ["--receive-dir", bob.receive_directory]
+        up = start_up_with_library(bob, report.parent, "files_unmount_after_open.c", *options)
+        (card / "unmount").touch()
+        send = alice.start_command("send", "bob", report)
+        assert "not mounted" in up.wait_for_event("transfer_failed")["message"]
+    assert not any(bob.receive_directory.iterdir())
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        send.wait_for_success(TIMEOUT_S)
+    assert list_delivered_files(card) == ["report"]
+
+
+@requires_root
+def test_file_arrives_through_a_new_mount_of_its_card(alice, bob, card, tmp_path):
+    source = tmp_path / "video"
+    subprocess.run(["truncate", "-s", "200M", source], check=True)
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        up = bob.start_receiver()
+        send = alice.start_command("send", "bob", source)
+        wait_until(lambda: any(card.glob("*.part")), "the partial file")
+        up.pause()
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        up.resume()
+        send.wait_for_success(TIMEOUT_S)
+    assert list_delivered_files(card) == ["video"]
+
+
+@requires_root
+def test_up_waits_for_a_mount_whose_mount_point_is_not_writable(alice, bob, card, report):
+    start_once_with_card(bob, card)
+    with mount_file_system(bob.receive_directory.parent, "-t", "tmpfs", "-o", "ro", "tmpfs"):
+        up = bob.start_receiver()
+        send = alice.start_command("send", "bob", report)
+        assert "not mounted" in up.wait_for_event("transfer_failed")["message"]
+    with mount_file_system(bob.receive_directory, "--bind", card):
+        send.wait_for_success(TIMEOUT_S)
+    assert list_delivered_files(card) == ["report"]
+
+
+@requires_root
 def test_message_names_the_file_that_gives_up_a_removed_card(alice, bob, card, report):
     start_once_with_card(bob, card)
     up = bob.start_receiver()

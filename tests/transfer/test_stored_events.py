@@ -5,6 +5,8 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 from lab.process import wait_until
 from tests.known_issues.files_support import list_delivered_files, write_random_file
 from tests.transfer.loop_disk import requires_root
@@ -76,14 +78,18 @@ def test_unacknowledged_hangup_loses_no_failure(alice, bob, tmp_path):
     wait_for_failures(alice, up, 1)
 
 
-def test_damaged_database_is_reported_and_rebuilt(alice, bob, tmp_path):
+@pytest.mark.parametrize("has_copy", [True, False])
+def test_damaged_database_is_reported_and_rebuilt(alice, bob, tmp_path, has_copy):
     bob.start_receiver().terminate()
     photos = [write_random_file(tmp_path / f"photo{index}.jpg", 10) for index in range(3)]
     alice.run_command("send", "bob", *photos, "--timeout=0.5", expected_status=1)
     path = alice.state_directory / "transfers" / "transfers.db"
     path.write_bytes(path.read_bytes().replace(b"photo1.jpg", b"photo7.jpg"))
+    if not has_copy:
+        path.with_name("transfers.db.copy").unlink()
+        del photos[1]
     bob.start_receiver()
     up = alice.start_up()
-    wait_until(lambda: len(up.get_events("transfer_completed")) == 2, "the intact transfers")
-    assert "2 transfers were recovered" in up.read_stderr()
-    assert list_delivered_files(bob.receive_directory) == ["photo0.jpg", "photo2.jpg"]
+    wait_until(lambda: len(up.get_events("transfer_completed")) == len(photos), "the transfers")
+    assert ("no transfer is lost" if has_copy else "2 transfers were recovered") in up.read_stderr()
+    assert list_delivered_files(bob.receive_directory) == [photo.name for photo in photos]

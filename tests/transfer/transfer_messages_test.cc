@@ -41,6 +41,7 @@ TEST(TransferMessagesTest, RoundTripsEveryMessageAndRejectsOtherLengths) {
       AbortConfirmation{TransferId{7}, digest},
       RecordQuery{std::vector(kMaxQueriedIdCount, TransferId{7})},
       RecordReply{2, {{TransferId{7}, TransferId{8}}}},
+      SenderPause{16'000},
       OfferPart{1, 3, {.handle = kHandle, .name = std::string(kNamePartSize, 'x')}}};
   for (const TransferMessage& message : messages) {
     Bytes bytes = encode_message(message);

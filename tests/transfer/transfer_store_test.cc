@@ -42,6 +42,19 @@ void create_database(VirtualFileSystem& disk, std::uint64_t count) {
   store.save_uptime(disk);
 }
 
+void remove_copy(VirtualFileSystem& disk) {
+  for (const std::string& path : {kDatabaseCopyPath, kDatabaseCopyPath + "-wal"}) {
+    ASSERT_THAT(disk.remove_file(path), IsOk());
+  }
+  ASSERT_THAT(disk.sync_directory(kRecordDirectory), IsOk());
+}
+
+/// As `create_database`, on a disk that has no space for the copy.
+void create_primary(VirtualFileSystem& disk, std::uint64_t count) {
+  create_database(disk, count);
+  remove_copy(disk);
+}
+
 TEST(TransferStoreTest, LoadCreatesNoFile) {
   VirtualFileSystem disk;
   EXPECT_THAT(load_rows(disk).records, testing::IsEmpty());
@@ -76,7 +89,8 @@ TEST(TransferStoreTest, LoadedVersionSurvivesPowerLossAfterKillBeforeSync) {
   ASSERT_THAT(store.commit_change(disk, change), IsOk());
   TransferRecord& record = change.rows.records[0].record;
   record.acknowledged.size = 1000;
-  disk.set_operation_limit(disk.get_operation_count() + 2);
+  // The header and the page of two frames: the record and the commit number.
+  disk.set_operation_limit(disk.get_operation_count() + 4);
   ASSERT_TRUE(store.commit_changes(disk, {&change, 1}).at(0).error().may_be_committed);
   disk.set_operation_limit(std::nullopt);
 
@@ -102,7 +116,11 @@ TEST(TransferStoreTest, CrashAtAnyOperationLeavesAllOfAChangeOrNothing) {
       if (seed >= 20) store.save_uptime(disk);
       const bool is_removed = store.commit_change(disk, removal).has_value();
       is_halted = disk.is_halted();
-      EXPECT_EQ(is_removed, !is_halted);
+      EXPECT_TRUE(is_removed || is_halted);
+      // Only the operations on the copy follow the primary's sync, and a commit may omit them.
+      VirtualFileSystem synced_disk;
+      synced_disk.restore_snapshot(disk.take_snapshot());
+      EXPECT_EQ(is_removed, read_stored_rows(synced_disk).failures.size() == 1);
       disk.set_operation_limit(std::nullopt);
       if (seed % 4 != 1) disk.lose_power(seed);
 
@@ -121,7 +139,7 @@ TEST(TransferStoreTest, DamagedPageIsReportedAndLosesOnlyItsOwnRows) {
   constexpr std::uint64_t kCount = 200;
   constexpr std::uint64_t kPageSize = 1024;
   VirtualFileSystem original;
-  create_database(original, kCount);
+  create_primary(original, kCount);
   std::size_t total_loss_count = 0;
   for (std::uint64_t offset = 0; offset < original.get_info(kDatabasePath)->size;
        offset += kPageSize) {
@@ -148,7 +166,7 @@ TEST(TransferStoreTest, DamagedPageIsReportedAndLosesOnlyItsOwnRows) {
 
 TEST(TransferStoreTest, ChangedByteLosesOneRowThroughACrashAtAnyOperation) {
   VirtualFileSystem original;
-  create_database(original, 3);
+  create_primary(original, 3);
   Bytes content(original.get_info(kDatabasePath)->size);
   original.find_node(kDatabasePath)->content.read(0, content);
   const std::size_t offset = as_string_view(content).find("bob1");
@@ -168,7 +186,7 @@ TEST(TransferStoreTest, ChangedByteLosesOneRowThroughACrashAtAnyOperation) {
 
 TEST(TransferStoreTest, TruncatedDatabaseKeepsTheRowsOfItsRemainingPages) {
   VirtualFileSystem disk;
-  create_database(disk, 200);
+  create_primary(disk, 200);
   const auto file = disk.open_file(kDatabasePath, OpenMode::kWrite).value();
   ASSERT_THAT(file->truncate(file->get_info()->size - 2048), IsOk());
   TransferStore store(kRecordDirectory);
@@ -180,8 +198,8 @@ TEST(TransferStoreTest, DamagedDatabaseOnAFullDiskIsRebuiltInTheReserve) {
   constexpr std::uint64_t kCapacity = 8 << 20;
   VirtualFileSystem disk;
   disk.set_capacity(kCapacity);
-  create_database(disk, 200);
-  fill_space_reserve(disk, kRecordDirectory);
+  create_primary(disk, 200);
+  ASSERT_THAT(fill_space_reserve(disk, kRecordDirectory), IsOk());
   ASSERT_THAT(write_durably(disk, kDatabasePath, 10'240, Bytes(1024, 0x55)), IsOk());
   disk.set_capacity(kCapacity - disk.get_free_bytes("/").value());
   TransferStore store(kRecordDirectory);
@@ -203,7 +221,7 @@ TEST(TransferStoreTest, DeletionOfTheLogOfAnOpenDatabaseLosesNoCommit) {
 
 TEST(TransferStoreTest, ReadErrorIsNoDamage) {
   VirtualFileSystem disk;
-  create_database(disk, 200);
+  create_primary(disk, 200);
   disk.set_unreadable_offset(kDatabasePath, 10'000);
   TransferStore store(kRecordDirectory);
   EXPECT_THAT(store.load_rows(disk), IsError(ErrorCode::kIo, "unreadable"));
@@ -216,7 +234,10 @@ TEST(TransferStoreTest, DatabaseOfANewerReleaseIsKept) {
   VirtualFileSystem disk;
   create_database(disk, 1);
   constexpr std::uint64_t kUserVersionOffset = 63;
-  ASSERT_THAT(write_durably(disk, kDatabasePath, kUserVersionOffset, Bytes{2}), IsOk());
+  constexpr std::uint64_t kApplicationIdOffset = 71;
+  for (const std::uint64_t offset : {kUserVersionOffset, kApplicationIdOffset}) {
+    ASSERT_THAT(write_durably(disk, kDatabasePath, offset, Bytes{2}), IsOk());
+  }
   EXPECT_THAT(TransferStore(kRecordDirectory).load_rows(disk),
               IsError(ErrorCode::kUnsupportedVersion, "newer release"));
   ASSERT_THAT(write_durably(disk, kDatabasePath, kUserVersionOffset, Bytes{1}), IsOk());

@@ -50,9 +50,9 @@ Object<"roamlink/Frame"> receive_frame(roamlink_endpoint* endpoint, std::uint64_
   check_status(status);
   std::copy_n(frame.payload, frame.size, get_address(destination, offset));
   const char* speaker = frame.speaker[0] != '\0' ? frame.speaker : nullptr;
-  return {create_object<"roamlink/Frame">(frame.sequence, frame.age_us, frame.deadline_us,
-                                          static_cast<int>(frame.size), frame.is_fallback,
-                                          frame.ends_talkspurt, speaker)};
+  return {create_object<"roamlink/Frame">(
+      frame.sequence, frame.receive_time_us - frame.age_us, frame.expiry_time_us, frame.deadline_us,
+      static_cast<int>(frame.size), frame.is_fallback, frame.ends_talkspurt, speaker)};
 }
 
 std::uint32_t get_target_bitrate(roamlink_endpoint* endpoint, std::uint64_t call) {

@@ -123,6 +123,10 @@ public class Call extends Session implements Closeable {
     long pointer = handle.acquire();
     try {
       frame = Native.receiveFrame(pointer, id, timeoutUs, target, offset);
+      // A garbage collection stops this thread only after the native code has taken a frame.
+      while (frame != null && frame.isExpired) {
+        frame = Native.receiveFrame(pointer, id, 0, target, offset);
+      }
     } finally {
       handle.release();
     }

@@ -44,7 +44,7 @@ public final class Endpoint implements Closeable {
     }
   }
 
-  /** Returns the version of the native library, such as "0.4.0". */
+  /** Returns the version of the native library, such as "0.5.0". */
   public static @NotNull String getVersion() {
     return Native.getVersion();
   }

@@ -21,14 +21,19 @@ public final class Frame extends Value {
   /** The sender in a group call, else null. */
   public final @Nullable String speaker;
 
-  Frame(long sequence, long ageUs, long deadlineUs, int size, boolean isFallback,
-      boolean endsTalkspurt, String speaker) {
+  final boolean isExpired;
+
+  /** Both times are on the clock of {@link System#nanoTime}. */
+  Frame(long sequence, long submitTimeUs, long expiryTimeUs, long deadlineUs, int size,
+      boolean isFallback, boolean endsTalkspurt, String speaker) {
     this.sequence = sequence;
-    this.age = Conversion.toDuration(ageUs);
     this.deadline = Conversion.toDuration(deadlineUs);
     this.size = size;
     this.isFallback = isFallback;
     this.endsTalkspurt = endsTalkspurt;
     this.speaker = speaker;
+    long nowUs = System.nanoTime() / 1000;
+    this.age = Conversion.toDuration(nowUs - submitTimeUs);
+    this.isExpired = nowUs > expiryTimeUs;
   }
 }

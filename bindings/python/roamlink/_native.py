@@ -124,6 +124,8 @@ Frame = define_struct(
     speaker=c_char * (MAX_NAME_SIZE + 1),
     deadline_us=c_int64,
     ends_talkspurt=c_bool,
+    receive_time_us=c_int64,
+    expiry_time_us=c_int64,
 )
 Member = define_struct(
     "roamlink_member", **dict.fromkeys(["name", "state", "reason"], c_char_p), can_hear=c_bool
@@ -322,5 +324,5 @@ def wait_in_slices(wait: Callable[[int], bool], timeout_s: float | None) -> bool
         remaining_s = max(deadline - time.monotonic(), 0)
         if wait(to_microseconds("timeout_s", min(remaining_s, MAX_WAIT_S))):
             return True
-        if remaining_s <= MAX_WAIT_S:
+        if time.monotonic() >= deadline:
             return False

@@ -1,6 +1,7 @@
 """Handles of calls and transfers. They are thread-safe, and keep their Endpoint alive."""
 
 import ctypes
+import time
 from dataclasses import dataclass, field
 
 from roamlink import _native
@@ -83,13 +84,19 @@ class Call:
     def receive_frame(self, timeout_s: float | None = 0) -> Frame | None:
         """Return the next frame, or None after `timeout_s` or once the call has ended."""
         frame = _native.create_struct(_native.Frame)
+
+        def take_timely_frame(timeout_us: int) -> bool:
+            while library.roamlink_receive_frame(self._handle, self.id, timeout_us, frame):
+                # The call may have waited for the GIL since it took the frame.
+                now_us = time.monotonic_ns() // 1000
+                if now_us <= frame.expiry_time_us:
+                    frame.age_us += now_us - frame.receive_time_us
+                    return True
+                timeout_us = 0
+            return False
+
         try:
-            has_frame = _native.wait_in_slices(
-                lambda timeout_us: bool(
-                    library.roamlink_receive_frame(self._handle, self.id, timeout_us, frame)
-                ),
-                timeout_s,
-            )
+            has_frame = _native.wait_in_slices(take_timely_frame, timeout_s)
         except _native.RoamlinkError as error:
             if error.status != _native.Status.CLOSED:
                 raise

@@ -1,6 +1,5 @@
 #include "sim/load/endpoints/socket_partition.h"
 
-#include "call_core/local_links.h"
 #include "platform/io/clock.h"
 #include "sim/load/endpoints/datagram_label.h"
 #include "sim/world/sampler.h"
@@ -178,8 +177,7 @@ void SocketPartition::receive_from_server(sim::DatagramPointer datagram, sim::Ru
       classify_datagram(envelope ? envelope->datagram.front() : datagram->payload.front());
   sim::DatagramOrigin& origin = datagram->origin;
   sim::RunTime due_time = now + server_round_trip_;
-  const bool has_trailer =
-      protocol == DatagramProtocol::kConnection && (LocalLinks::get_features() & kHopFeature) != 0;
+  const bool has_trailer = protocol == DatagramProtocol::kConnection;
   if (protocol == DatagramProtocol::kRegistry || protocol == DatagramProtocol::kRelay) {
     origin.send_time = now;
     origin.traffic_class =

@@ -12,7 +12,7 @@
 namespace roamlink {
 
 /// Every request carries it. The serving end refuses any other version.
-inline constexpr int kControlProtocolVersion = 2;
+inline constexpr int kControlProtocolVersion = 3;
 /// The limit of a duration in a request.
 inline constexpr std::chrono::seconds kMaxCallDuration = std::chrono::days(365);
 

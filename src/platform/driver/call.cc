@@ -45,10 +45,7 @@ Result<void> Call::set_deadline(Duration deadline) const {
   });
 }
 
-Result<CallStats> Call::get_stats() const {
-  return driver_->get_core().read_core(
-      [&](EndpointCore& core, TimePoint /*now*/) { return core.get_call_stats(id_); });
-}
+Result<CallStats> Call::get_stats() const { return driver_->get_core().get_call_stats(id_); }
 
 void Call::close() const {
   close_durably(*driver_, id_,

@@ -26,8 +26,8 @@ Result<std::shared_ptr<const DeviceIdentity>> open_device_identity(
 }
 
 RandomSource& get_system_random() {
-  static SystemRandom random;
-  return random;
+  static auto* const random = new SystemRandom;  // A global Endpoint closes after statics end.
+  return *random;
 }
 
 }  // namespace roamlink

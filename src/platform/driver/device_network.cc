@@ -251,8 +251,8 @@ void DeviceNetwork::report_version_mismatch(const std::string& description) {
   log_(LogLevel::kWarning, description);
 }
 
-void DeviceNetwork::handle_unanswered_link() {
-  resolver_.handle_unanswered_link();
+void DeviceNetwork::handle_unanswered_link(const OpenLink& link) {
+  resolver_.handle_unanswered_link(link);
   network_loop_.post([this] {
     if constexpr (kHasLinkDiscovery) {
       if (discovery_) discovery_->probe_addresses();

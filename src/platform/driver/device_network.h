@@ -64,7 +64,7 @@ class DeviceNetwork final : public DatagramSink,
     return link_manager_.get_translator();
   }
   [[nodiscard]] TlsContext get_tls_context() const override { return tls_context_; }
-  void handle_unanswered_link() override;
+  void handle_unanswered_link(const OpenLink& link) override;
   void report_version_mismatch(const std::string& description) override;
   Result<LinkId> add_stream_link(OpenLink link) override;
   void remove_stream_link(LinkId id) override;

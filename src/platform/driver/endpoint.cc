@@ -181,7 +181,13 @@ Result<LinkId> Endpoint::add_link(const LinkConfig& config, std::span<const int>
     links.wait_for_closed_sockets();
     link = open_link();
   }
-  return link.and_then([&](OpenLink& opened) { return links.set_link(std::move(opened)); });
+  if (!link) {
+    // The SocketBinder of a closed Endpoint refuses every socket.
+    const Result<void> state = driver_->get_core().read_core(
+        [](EndpointCore& /*core*/, TimePoint /*now*/) { return Result<void>(); });
+    return tl::unexpected(state ? link.error() : state.error());
+  }
+  return links.set_link(std::move(*link));
 }
 
 Result<void> Endpoint::remove_link(LinkId id) {

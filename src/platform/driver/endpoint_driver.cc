@@ -87,7 +87,8 @@ EndpointDriver::EndpointDriver(const EndpointOptions& options,
                .gateway = options.gateway,
                .keeps_existing_record = options.keeps_existing_record,
                .is_allowed_member = options.is_allowed_member,
-               .keeps_invitations = options.keeps_invitations});
+               .keeps_invitations = options.keeps_invitations,
+               .start_time = std::chrono::system_clock::now()});
 }
 
 Result<void> EndpointDriver::start(const EndpointOptions& options) {

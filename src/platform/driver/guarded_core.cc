@@ -31,6 +31,7 @@ void GuardedCore::close() {
   advance_core(*core_, now);
   core_->get_transfers().store_submitted_transfers(now);
   core_.reset();
+  playouts_.close_calls();
   for (const LinkId id : links_.get_link_ids()) links_.remove_link(id);
   has_call_activity_.notify_all();
   events_.close();
@@ -55,6 +56,7 @@ void GuardedCore::advance_core(EndpointCore& core, TimePoint now) {
   const TimePoint retry_time = links_.flush(now);
   while (std::optional<Event> event = core.poll_event()) {
     if (event_filter_.consume_event(*event)) continue;
+    playouts_.handle_event(core, *event, now);
     if (std::holds_alternative<FrameReadyEvent>(*event) ||
         std::holds_alternative<CallClosedEvent>(*event)) {
       has_call_activity_.notify_all();
@@ -94,6 +96,27 @@ std::optional<Event> GuardedCore::take_event(Duration timeout) {
   }
 }
 
+Result<void> GuardedCore::attach_playout(CallId call, Playout& playout) {
+  return update_core([&](EndpointCore& core, TimePoint now) {
+    return core.get_call_stats(call).map(
+        [&](const CallStats& /*stats*/) { playouts_.attach_playout(core, call, playout, now); });
+  });
+}
+
+void GuardedCore::detach_playout(CallId call, const Playout& playout) {
+  (void)read_core([&](EndpointCore& core, TimePoint /*now*/) {
+    playouts_.detach_playout(core, call, playout);
+    return Result<void>();
+  });
+}
+
+Result<CallStats> GuardedCore::get_call_stats(CallId call) {
+  return read_core([&](EndpointCore& core, TimePoint /*now*/) {
+    playouts_.collect_reports(core, call);
+    return core.get_call_stats(call);
+  });
+}
+
 std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
   if (is_inherited()) return std::nullopt;
   std::optional<Frame> frame;
@@ -108,7 +131,8 @@ std::optional<Frame> GuardedCore::receive_frame(CallId call, Duration timeout) {
                received->is_fallback,
                std::string(received->speaker),
                received->deadline,
-               received->ends_talkspurt};
+               received->ends_talkspurt,
+               received->remaining_time};
       return true;
     }
     return !core_->get_call_stats(call).has_value();

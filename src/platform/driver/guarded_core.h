@@ -10,6 +10,7 @@
 #include "platform/driver/event_filter.h"
 #include "platform/driver/event_queue.h"
 #include "platform/driver/fair_mutex.h"
+#include "platform/driver/playout_table.h"
 #include "platform/io/clock.h"
 #include "platform/network/link_table.h"
 #include "roamlink/call.h"
@@ -67,6 +68,12 @@ class GuardedCore {
   /// Waits up to `timeout` for the application's next event.
   [[nodiscard]] std::optional<Event> take_event(Duration timeout);
   [[nodiscard]] std::optional<Frame> receive_frame(CallId call, Duration timeout);
+  /// Makes `playout` take the frames of `call` until that ends. Fails if it has ended.
+  Result<void> attach_playout(CallId call, Playout& playout);
+  /// Once it returns, `playout` gets no more calls for `call`.
+  void detach_playout(CallId call, const Playout& playout);
+  /// Includes the latest late frames of the call's Playout.
+  [[nodiscard]] Result<CallStats> get_call_stats(CallId call);
 
   /// Only for use inside `update_core` and `read_core`.
   [[nodiscard]] LinkTable& get_links() { return links_; }
@@ -92,6 +99,7 @@ class GuardedCore {
   std::string logged_storage_error_;
   LinkTable links_;
   EventFilter event_filter_;
+  PlayoutTable playouts_;
   std::optional<EndpointCore> core_;
 };
 

@@ -1,6 +1,7 @@
 #include "platform/driver/inspection_handler.h"
 
-#include <map>
+#include <algorithm>
+#include <array>
 
 #include "platform/control/protocol.h"
 #include "platform/control/status_json.h"
@@ -49,16 +50,17 @@ void InspectionHandler::handle_request(const Json& request) {
 
 Result<void> InspectionHandler::dispatch_request(const Json& request) {
   using Method = Result<void> (InspectionHandler::*)(const Json&);
-  static const std::map<std::string, Method> kMethods{
-      {"probe", &InspectionHandler::start_probe},
-      {"send_probe_frame", &InspectionHandler::send_probe_frame},
-      {"send_mtu_probe", &InspectionHandler::send_mtu_probe},
-      {"lookup", &InspectionHandler::start_lookup},
-      {"status", &InspectionHandler::report_status},
-      {"ping", &InspectionHandler::answer_ping}};
+  static constexpr auto kMethods = std::to_array<std::pair<std::string_view, Method>>(
+      {{"probe", &InspectionHandler::start_probe},
+       {"send_probe_frame", &InspectionHandler::send_probe_frame},
+       {"send_mtu_probe", &InspectionHandler::send_mtu_probe},
+       {"lookup", &InspectionHandler::start_lookup},
+       {"status", &InspectionHandler::report_status},
+       {"ping", &InspectionHandler::answer_ping}});
   if (request.at("version") != kControlProtocolVersion) return make_version_error();
   const std::string command = request.value("command", "");
-  const auto method = kMethods.find(command);
+  const auto* const method =
+      std::ranges::find(kMethods, command, [](const auto& each) { return each.first; });
   return method == kMethods.end() ? execute_other_request(command, request)
                                   : std::invoke(method->second, this, request);
 }

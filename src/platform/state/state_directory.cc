@@ -93,7 +93,7 @@ Result<std::shared_ptr<const PoolMap>> load_newest_pool_map(const std::filesyste
   auto stored_map = load_pool_map(directory, membership.authority_key);
   if (!stored_map)
     return stored_map.error().code == ErrorCode::kNotFound ? initial_map : stored_map;
-  return (*stored_map)->get_epoch() > (*initial_map)->get_epoch()
+  return (*stored_map)->has_newer_servers_than(**initial_map)
              ? PoolMap::merge_revocations(*stored_map, **initial_map)
              : PoolMap::merge_revocations(*initial_map, **stored_map);
 }

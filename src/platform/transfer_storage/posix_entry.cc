@@ -172,6 +172,18 @@ class PosixFile final : public File {
     });
   }
 
+  Result<void> lock_shared(std::uint64_t offset, std::uint64_t size) override {
+    is_locked_ = true;
+    return use_descriptor([&](int descriptor) {
+      // Closing another descriptor of the file would release a lock of F_SETLK.
+      const struct flock range {
+        .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(offset),
+        .l_len = static_cast<off_t>(size)
+      };
+      return check_storage_status(fcntl(descriptor, F_OFD_SETLK, &range), "lock", entry_.path);
+    });
+  }
+
  private:
   template <typename Operation>
   std::invoke_result_t<Operation, int> use_descriptor(const Operation& operation) {
@@ -187,7 +199,7 @@ class PosixFile final : public File {
 
   /// Only the descriptor that wrote is sure to get the error of a failed writeback.
   void release_descriptor() {
-    if (!token_ && !has_unsynced_write_) descriptor_ = FileDescriptor();
+    if (!token_ && !has_unsynced_write_ && !is_locked_) descriptor_ = FileDescriptor();
   }
 
   FileDescriptor descriptor_;
@@ -195,6 +207,7 @@ class PosixFile final : public File {
   int flags_;
   std::shared_ptr<void> token_;
   bool has_unsynced_write_ = false;
+  bool is_locked_ = false;
 };
 
 }  // namespace

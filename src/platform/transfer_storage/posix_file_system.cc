@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
@@ -44,6 +45,28 @@ bool has_own_device(int directory, const std::string& path) {
   return fstatat(directory, path.c_str(), &status, 0) == 0 &&
          fstatat(directory, (path + "/..").c_str(), &parent_status, 0) == 0 &&
          status.st_dev != parent_status.st_dev;
+}
+
+/// Walks from the open `directory` to the root, so that no change of its path affects the result.
+std::optional<std::uint16_t> measure_mount_depth(int directory) {
+  const auto is_same_inode = [&](const std::string& first, const std::string& second) {
+    struct stat first_status {};
+    struct stat second_status {};
+    return fstatat(directory, first.c_str(), &first_status, 0) == 0 &&
+           fstatat(directory, second.c_str(), &second_status, 0) == 0 &&
+           first_status.st_dev == second_status.st_dev &&
+           first_status.st_ino == second_status.st_ino;
+  };
+  std::uint16_t depth = 0;
+  for (std::string path = "."; path.size() < PATH_MAX; path += "/..") {
+    // Like the root directory, the root of a detached mount is its own parent.
+    if (is_same_inode(path, path + "/..")) {
+      return is_same_inode(path, "/") ? std::optional(depth) : std::nullopt;
+    }
+    const std::optional<bool> is_root = depth > 0 ? true : is_mount_root(directory, path.c_str());
+    if (is_root ? *is_root : has_own_device(directory, path)) ++depth;
+  }
+  return std::nullopt;
 }
 
 bool has_ext4_journal(const std::string& directory) {
@@ -112,6 +135,10 @@ class PosixDirectory final : public Directory {
   [[nodiscard]] bool is_mount_point() override {
     return is_mount_root(descriptor_->get(), ".").value_or(false) ||
            has_own_device(descriptor_->get(), ".");
+  }
+
+  std::optional<std::uint16_t> get_mount_depth() override {
+    return measure_mount_depth(descriptor_->get());
   }
 
  private:
@@ -215,14 +242,8 @@ bool PosixFileSystem::has_atomic_rename(const std::string& directory) {
 }
 
 std::optional<std::uint16_t> PosixFileSystem::get_mount_depth(const std::string& directory) {
-  std::error_code error;
-  std::filesystem::path path = std::filesystem::canonical(directory, error);
-  if (error) return std::nullopt;
-  for (; path.has_relative_path(); path = path.parent_path()) {
-    const std::optional<bool> is_root = is_mount_root(AT_FDCWD, path.c_str());
-    if (is_root ? *is_root : has_own_device(AT_FDCWD, path)) break;
-  }
-  return static_cast<std::uint16_t>(std::distance(path.begin(), path.end()) - 1);
+  const Result<FileDescriptor> descriptor = open_entry({directory}, O_PATH | O_DIRECTORY);
+  return descriptor ? measure_mount_depth(descriptor->get()) : std::nullopt;
 }
 
 }  // namespace roamlink

@@ -171,7 +171,8 @@ void NameResolver::set_links(std::vector<OpenLink> links) {
   timer_.set_deadline(kDistantPast);
 }
 
-void NameResolver::handle_unanswered_link() {
+void NameResolver::handle_unanswered_link(const OpenLink& link) {
+  nat64_discovery_.handle_unanswered_link(link);
   const TimePoint now = read_clock();
   if (is_running_ || now - start_time_ <= kMinRetryInterval) return;
   address_check_time_ =

@@ -34,7 +34,7 @@ class NameResolver {
   /// Resolves the names if `links` differ, since another network may give other answers.
   void set_links(std::vector<OpenLink> links);
   /// Resolves the names unless that happened recently.
-  void handle_unanswered_link();
+  void handle_unanswered_link(const OpenLink& link);
 
  private:
   /// Checks the signed addresses of moved servers, which must not wait for DNS, and then resolves.

@@ -45,13 +45,21 @@ void Nat64Discovery::set_servers(std::shared_ptr<const ServerIndex> servers,
 
 void Nat64Discovery::set_links(std::vector<OpenLink> links) {
   std::erase_if(links, std::not_fn(&OpenLink::uses_nat64));
-  if (links == network_.links) return;
+  if (links == network_.links) return restart_queries();
   if (std::ranges::find_first_of(links, network_.links, has_same_ipv6_address) == links.end()) {
-    attach_time_ = read_clock();
+    doubt_time_ = read_clock();
   }
   network_.links = std::move(links);
   ++link_generation_;
   comparison_.reset();
+  restart_queries();
+}
+
+void Nat64Discovery::handle_unanswered_link(const OpenLink& link) {
+  if (link.uses_nat64() && network_.links.size() == 1) doubt_time_ = read_clock();
+}
+
+void Nat64Discovery::restart_queries() {
   retry_interval_ = kFirstRetryInterval;
   retry_timer_.set_deadline(network_.links.empty() ? kNever : kDistantPast);
 }
@@ -85,7 +93,7 @@ void Nat64Discovery::handle_answer(const Nat64Prefix& prefix) {
     targets.emplace(servers_->is_home_server(server.id) ? targets.begin() : targets.end(), &server,
                     translator_.to_wire_address(*address, /*uses_nat64=*/false).value_or(*address));
   }
-  comparison_ = {network_.nat64_prefix, prefix, read_clock() - attach_time_ < kDiscoveryDuration};
+  comparison_ = {network_.nat64_prefix, prefix, read_clock() - doubt_time_ < kDiscoveryDuration};
   for (std::size_t index = 0; index < std::min(targets.size(), kHomeServerCount); ++index) {
     const auto& [server, address] = targets[(server_offset_ + index) % targets.size()];
     start_handshake(*server, address, network_.nat64_prefix);
@@ -117,14 +125,14 @@ void Nat64Discovery::handle_handshake(const Nat64Prefix& prefix, bool is_authent
   const bool is_complete = --comparison.pending_count == 0;
   const bool adopts_candidate = comparison.has_candidate_answered &&
                                 !comparison.has_previous_answered &&
-                                (is_complete || comparison.is_network_new);
+                                (is_complete || comparison.is_previous_in_doubt);
   const Nat64Prefix selected = adopts_candidate ? comparison.candidate : comparison.previous;
   if (std::exchange(network_.nat64_prefix, selected) != selected) listener_(selected);
   if (!is_complete) return;
   const bool has_answer = comparison.has_candidate_answered || comparison.has_previous_answered;
   if (!has_answer) server_offset_ += kHomeServerCount;
   // A prefix that has answered on this network is no longer that of another one.
-  if (has_answer) attach_time_ = kDistantPast;
+  if (has_answer) doubt_time_ = kDistantPast;
   const std::optional<Nat64Prefix> next_candidate = comparison.next_candidate;
   comparison_.reset();
   if (next_candidate) handle_answer(*next_candidate);

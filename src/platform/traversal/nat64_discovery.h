@@ -25,8 +25,10 @@ class Nat64Discovery {
 
   /// `translator` gives the current addresses of the servers that have moved.
   void set_servers(std::shared_ptr<const ServerIndex> servers, AddressTranslator translator);
-  /// Queries DNS, with retries, if the links that use NAT64 have changed.
+  /// Queries DNS, with retries, if a link uses NAT64. Any changed link may be the resolver's.
   void set_links(std::vector<OpenLink> links);
+  /// No server answers on `link`, so its prefix may be wrong.
+  void handle_unanswered_link(const OpenLink& link);
   /// Queries DNS once, if a link uses NAT64.
   void query_prefix();
 
@@ -35,8 +37,9 @@ class Nat64Discovery {
   struct Comparison {
     Nat64Prefix previous;
     Nat64Prefix candidate;
-    /// The previous prefix is that of another network, so its timeout is not awaited.
-    bool is_network_new = false;
+    /// The previous prefix is that of another network or gets no answers, so its timeout is not
+    /// awaited.
+    bool is_previous_in_doubt = false;
     bool has_previous_answered = false;
     bool has_candidate_answered = false;
     std::size_t pending_count = 0;
@@ -44,6 +47,7 @@ class Nat64Discovery {
     std::optional<Nat64Prefix> next_candidate;
   };
 
+  void restart_queries();
   void retry_query();
   void handle_answer(const Nat64Prefix& prefix);
   void start_handshake(const ServerInfo& server, const SocketAddress& address,
@@ -56,7 +60,8 @@ class Nat64Discovery {
   NetworkSnapshot network_;  ///< With only the links that use NAT64.
   /// Identifies `network_.links`, so that results for earlier links are ignored.
   std::uint64_t link_generation_ = 0;
-  TimePoint attach_time_ = kDistantPast;  ///< When all of `network_.links` were last replaced.
+  /// When all of `network_.links` were last replaced, or the only one was unanswered.
+  TimePoint doubt_time_ = kDistantPast;
   Duration retry_interval_{};
   std::size_t running_query_count_ = 0;
   std::optional<Comparison> comparison_;

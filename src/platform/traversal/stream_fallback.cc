@@ -86,7 +86,7 @@ void StreamFallback::update_state() {
     close_time_ = kNever;
     timer_.set_deadline(kNever);
     if (stream_link_) return;
-    if (blocked_time <= now) host_.handle_unanswered_link();
+    if (blocked_time <= now) host_.handle_unanswered_link(link_);
     connect_to_home_servers();
     return;
   }
@@ -124,7 +124,7 @@ void StreamFallback::send_datagram(const SocketAddress& remote, TrafficClass tra
   unanswered_send_time_ = std::min(unanswered_send_time_, queue_time);
   if (queue_time - unanswered_send_time_ > kStreamResponseTimeout) {
     unanswered_send_time_ = queue_time;
-    host_.handle_unanswered_link();
+    host_.handle_unanswered_link(link_);
   }
   tunnel_->send_datagram(host_.get_servers().get_servers()[service->server_index], remote,
                          service->channel, get_priority(traffic_class), payload, queue_time);

@@ -24,8 +24,8 @@ class TraversalHost {
   /// Null if no server has a TLS port.
   [[nodiscard]] virtual TlsContext get_tls_context() const = 0;
 
-  /// Reports that no server answers on some link, perhaps because the addresses are outdated.
-  virtual void handle_unanswered_link() = 0;
+  /// Reports that no server answers on `link`, perhaps because the addresses are outdated.
+  virtual void handle_unanswered_link(const OpenLink& link) = 0;
   /// Runs for each connection to a server of another wire version.
   virtual void report_version_mismatch(const std::string& description) = 0;
   virtual Result<LinkId> add_stream_link(OpenLink link) = 0;

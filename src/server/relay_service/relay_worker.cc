@@ -66,12 +66,15 @@ RelayWorker::RelayWorker(const ServerIdentity& identity, std::vector<UdpSocket> 
     : workers_(workers),
       server_(identity, get_system_random(), std::move(observe_address),
               [this](const UdpFlow& flow, ByteView payload, TimePoint earliest_time) {
-                dispatch_datagram(flow, payload, earliest_time, read_clock());
+                dispatch_datagram(flow, payload, earliest_time, kNever, read_clock());
               }),
       input_(kReceiveBatchSize),
       arrival_bound_(read_clock(), kMaxQueuedCount),
       timer_(loop_, [this] { process_datagrams(); }) {
   for (UdpSocket& socket : sockets) {
+    socket.enable_arrival_times();
+    // This worker is the next in `workers`.
+    server_.lease_all_relays(socket.get_local_address(), static_cast<std::uint8_t>(workers.size()));
     auto watcher = std::make_unique<DescriptorWatcher>(loop_, socket.get_descriptor(),
                                                        [this] { process_datagrams(); });
     ports_.push_back({std::move(socket), {}, std::move(watcher)});
@@ -183,7 +186,7 @@ bool RelayWorker::receive_datagrams(Port& port) {
     const TimePoint now = read_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
       dispatch_datagram({datagram.remote, datagram.local}, datagram.payload,
-                        arrival_bound_.get_time(), now);
+                        arrival_bound_.get_time(), std::min(datagram.arrival_time, now), now);
     }
     if (!input_.is_full()) return false;
   }
@@ -197,7 +200,7 @@ bool RelayWorker::receive_datagrams(XdpSocket& socket) {
   for (const EthernetFrame& frame : frames) {
     dispatch_datagram(
         {.remote = frame.source, .local = frame.destination, .next_hop = frame.source_mac},
-        frame.payload, arrival_bound_.get_time(), now);
+        frame.payload, arrival_bound_.get_time(), now, now);
   }
   return frames.size() == kMaxFrameCount;
 }
@@ -209,23 +212,23 @@ void RelayWorker::receive_passed_datagrams() {
   }
   const TimePoint now = read_clock();
   ByteReader payloads(taken_datagrams_.payloads);
-  for (const auto& [flow, size, earliest_time] : taken_datagrams_.flows) {
-    dispatch_datagram(flow, payloads.read_bytes(size), earliest_time, now);
+  for (const auto& [flow, size, earliest_time, latest_time] : taken_datagrams_.flows) {
+    dispatch_datagram(flow, payloads.read_bytes(size), earliest_time, latest_time, now);
   }
   taken_datagrams_.flows.clear();
   taken_datagrams_.payloads.clear();
 }
 
 void RelayWorker::dispatch_datagram(const UdpFlow& flow, ByteView payload, TimePoint earliest_time,
-                                    TimePoint now) {
+                                    TimePoint latest_time, TimePoint now) {
   ++batch_size_;
   const std::size_t owner_index = get_shard_byte(payload) % workers_.size();
   if (workers_[owner_index].get() == this || payload.size() > kMaxDatagramSize) {
-    server_.handle_datagram(flow, payload, now, now - earliest_time);
+    server_.handle_datagram(flow, payload, now, now - earliest_time, latest_time);
     return;
   }
   DatagramList& outbox = outboxes_[owner_index];
-  outbox.flows.emplace_back(flow, payload.size(), earliest_time);
+  outbox.flows.emplace_back(flow, payload.size(), earliest_time, latest_time);
   outbox.payloads.insert(outbox.payloads.end(), payload.begin(), payload.end());
 }
 
@@ -265,12 +268,14 @@ void RelayWorker::queue_datagram(const RelayOutput& output) {
       !is_proof_request(output)) {
     return;
   }
-  Port& port = *std::ranges::find(ports_, flow.local.get_family(), [](const Port& each) {
+  const auto port = std::ranges::find(ports_, flow.local.get_family(), [](const Port& each) {
     return each.socket.get_local_address().get_family();
   });
+  // Another relay may have only a family on which this one does not listen.
+  if (port == ports_.end()) return;
   DatagramHeader header{flow.remote};
-  if (flow.local != port.socket.get_local_address()) header.source = flow.local;
-  port.output.add_datagram(header, output.payload);
+  if (flow.local != port->socket.get_local_address()) header.source = flow.local;
+  port->output.add_datagram(header, output.payload);
 }
 
 }  // namespace roamlink

@@ -50,8 +50,8 @@ class RelayWorker {
 
   /// Copies of datagrams, on their way to the worker that serves them.
   struct DatagramList {
-    /// With the payload's size and its earliest possible arrival time.
-    std::vector<std::tuple<UdpFlow, std::size_t, TimePoint>> flows;
+    /// With the payload's size, and its earliest and latest possible arrival time.
+    std::vector<std::tuple<UdpFlow, std::size_t, TimePoint, TimePoint>> flows;
     Bytes payloads;
   };
 
@@ -67,7 +67,7 @@ class RelayWorker {
   bool receive_datagrams(XdpSocket& socket);
   void receive_passed_datagrams();
   void dispatch_datagram(const UdpFlow& flow, ByteView payload, TimePoint earliest_time,
-                         TimePoint now);
+                         TimePoint latest_time, TimePoint now);
   /// Returns whether more output can be sent at once.
   bool send_datagrams();
   void queue_datagram(const RelayOutput& output);

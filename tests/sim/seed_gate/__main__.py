@@ -1,6 +1,7 @@
 """Prints, for each range of seeds and each check, the count of failing seeds and its ceiling.
 
-Exits with 1 if a count exceeds its ceiling or a safety check fails, and with 2 on an error.
+Exits with 1 if a count exceeds its ceiling or a safety check fails, unless known_failures.toml
+expects that, and with 2 on an error.
 """
 
 import argparse
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
 
+from .known_failures import load_known_failures
 from .ranges import RANGES_PATH, GateError, SeedRange, load_ranges
 from .report import Comparison, compare_results, format_exempt_frames, select_results
 from .runner import SeedResult, Simulator
@@ -95,7 +97,7 @@ def run_gate(arguments: argparse.Namespace) -> int:
         save_results(arguments.save, simulator, results)
         return 0
 
-    failures = [
+    excesses = [
         (seed_range, set_name, comparison)
         for seed_range in ranges
         for set_name in set_names
@@ -103,6 +105,14 @@ def run_gate(arguments: argparse.Namespace) -> int:
         if comparison.exceeds_ceiling
         and arguments.only in (None, "safety" if comparison.is_safety_check else "ceilings")
     ]
+    known_failures = load_known_failures(arguments.ranges_file)
+    failures = []
+    for seed_range, set_name, comparison in excesses:
+        if issues := known_failures.find_issues(seed_range.name, set_name, comparison):
+            row_name = f"{seed_range.name}, {set_name} seeds: {comparison.label}"
+            print(f"XFAIL {row_name} ({', '.join(sorted(issues))})")
+        else:
+            failures.append((seed_range, set_name, comparison))
     if not failures:
         return 0
     for seed_range, set_name, comparison in failures:

@@ -171,7 +171,7 @@ Result<void> TestDevice::validate_peer_name(std::string_view name) const {
   return validate_device_name(name);
 }
 
-Result<void> TestDevice::retain_peer(std::string_view peer, TimePoint now) {
+Result<void> TestDevice::retain_peer(std::string_view peer, bool /*is_retry*/, TimePoint now) {
   const auto found = channels_.find(peer);
   if (found != channels_.end()) found->second->set_retained(true);
   if (found == channels_.end() || !found->second->is_open()) {

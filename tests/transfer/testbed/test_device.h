@@ -80,8 +80,10 @@ class TestDevice final : public PeerConnector {
   }
 
   [[nodiscard]] Result<void> validate_peer_name(std::string_view name) const override;
-  Result<void> retain_peer(std::string_view peer, TimePoint now) override;
+  Result<void> retain_peer(std::string_view peer, bool is_retry, TimePoint now) override;
   void release_peer(DeviceId peer, TimePoint now) override;
+  [[nodiscard]] LinkLoad get_link_load() const override { return link_load_; }
+  void set_link_load(const LinkLoad& load) { link_load_ = load; }
 
  private:
   class Channel;
@@ -96,6 +98,7 @@ class TestDevice final : public PeerConnector {
                              .receive_directory = kReceiveDirectory,
                              .accepts_streams = true};
   Tuning tuning_;
+  LinkLoad link_load_;
   VirtualTransferStorage storage_;
   std::map<std::string, std::unique_ptr<Channel>, std::less<>> channels_;
   std::unique_ptr<TransferManager> manager_;

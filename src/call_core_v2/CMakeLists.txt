@@ -1,1 +1,0 @@
-roamlink_add_module(call_core_v2 roamlink_call_core)

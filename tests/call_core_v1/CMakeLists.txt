@@ -1,2 +1,0 @@
-roamlink_add_test(call_core_v1 roamlink_call_core_v1)
-target_include_directories(call_core_v1_test PRIVATE ${PROJECT_SOURCE_DIR}/src/call_core_v1)
