@@ -1,8 +1,8 @@
 # A front end for the presets in CMakePresets.json. See docs/development.md.
 
 JOBS ?= $(shell nproc)
-# Each Python test runs several processes in real time, so it gets three cores.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
+# A Python test waits in real time and uses a quarter of a core on average. The rest is headroom.
+PYTEST_JOBS ?= $(JOBS)
 FUZZ_SECONDS ?= 600
 # Debian's python3-* packages are installed for this interpreter only.
 PYTHON := /usr/bin/python3
@@ -48,7 +48,7 @@ test-install: packages/build+lab+test build
 
 test-known-issues: packages/build+lab+test configure
 	$(BUILD_RELEASE)
-	$(PYTHON) -m pytest --numprocesses=$$(( ($(JOBS) + 1) / 2 )) tests/known_issues/test_*.py
+	$(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS) tests/known_issues/test_*.py
 
 test-systemd: packages/systemd package
 	tests/packaging/run_in_virtual_machine.sh dist
