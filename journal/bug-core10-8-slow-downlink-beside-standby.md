@@ -6,3 +6,4 @@
 - **Fix:** For 5 minutes after late frames, or after a shortage or a queue of over 50 ms on the preferred downlink, both compete by delay alone.
 - **Cost:** Voice may use a faster crewmate or a metered link for that long.
 - **Test:** `LinkRankingTest.GatewayReplacesOnlyALinkThatIsTooSlow`; `tests/known_issues/test_slow_downlink_beside_standby.py`.
+- **Open:** With a standby gateway, 5 of 16 runs on 8 busy cores still had only 0.76 to 0.89 on time. That test is unchanged, and marked as expected to fail.
