@@ -7,3 +7,4 @@
 - **Tried:** Applying the shared unanswered media to probes and to flow reports. One run still lost 7 frames once; one run without it lost 7 frames and 1.
 - **Not tried:** A handover that distinguishes a link that another relay has suspended from one that a direct path has, so that only the latter is shared.
 - **Test:** `tests/known_issues/test_gaps_after_failover_to_gateway.py`, expected to fail.
+- **Also with 45 ms:** 1 of 19 runs on 8 busy cores lost two single frames, 4.7 s after the failure. That was not traced, and the case is marked too.

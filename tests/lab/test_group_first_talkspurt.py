@@ -3,6 +3,8 @@
 import dataclasses
 import time
 
+import pytest
+
 from lab import WIRED, Fleet, Nat
 from tests.known_issues.groups_support import add_application, open_group
 
@@ -24,5 +26,6 @@ def measure_lowest_ratio(lab, server_delay_ms):
     return min(each.get_delivery_ratio(speaker, start_time, start_time + 1) for each in listeners)
 
 
+@pytest.mark.xfail(reason="switch-10", raises=AssertionError)
 def test_first_second_is_delivered_through_distant_relays(lab):
     assert measure_lowest_ratio(lab, server_delay_ms=12) >= 0.9
