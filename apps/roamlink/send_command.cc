@@ -80,7 +80,8 @@ class SendOperation {
                                     {"path", source.path},
                                     {"name", source.name},
                                     {"size_bytes", source.size_bytes},
-                                    {"modification_time_ns", source.modification_time_ns}});
+                                    {"modification_time_ns", source.modification_time_ns},
+                                    {"has_omissions", omission_count_ > 0}});
       if (!id) {
         return make_submission_error(id.error(), sources.size());
       }

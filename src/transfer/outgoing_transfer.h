@@ -41,6 +41,10 @@ class OutgoingTransfer final : public StoredTransfer,
   }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return stage_ != Stage::kStopped; }
+  /// See SourceComparison::is_repeated_by_submissions.
+  [[nodiscard]] bool is_comparison_repeated_by_submissions() const {
+    return comparison_ && comparison_->is_repeated_by_submissions();
+  }
   /// Returns whether the receiver's latest answer was that its directory is not mounted.
   [[nodiscard]] bool is_awaiting_mount() const { return is_awaiting_mount_; }
   /// Returns whether this is a queued file that resumes by itself once its source is readable and
