@@ -197,6 +197,20 @@ TEST_F(PosixStorageTest, ResumesAFileWhoseReceiveDirectoryMovesWhileItIsOpened) 
   EXPECT_TRUE(fs::is_empty(outside_));
 }
 
+TEST_F(PosixStorageTest, MovesToAnotherLevelLeaveTheMountDepth) {
+  const auto directory = file_system_.open_directory(inbox_).value();
+  const std::optional<std::uint16_t> expected_depth = directory->get_mount_depth();
+  const std::jthread mover([this](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      fs::rename(inbox_, outside_ / "inbox");
+      fs::rename(outside_ / "inbox", inbox_);
+    }
+  });
+  for (int count = 0; count < 10'000; ++count) {
+    ASSERT_EQ(directory->get_mount_depth(), expected_depth);
+  }
+}
+
 TEST_F(PosixStorageTest, DeliversAFileWhoseModeKeepsChanging) {
   PartialFile file = create_partial_file({.size = kLargeSize, .name = "a", .path = inbox_});
   const auto change_mode = [this](const fs::path& path) {
