@@ -1,17 +1,28 @@
 #include "audio/sample_clock.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace roamlink {
 namespace {
 
 constexpr Duration kMinWindowDuration = std::chrono::milliseconds(120);
+/// A device's period need not be a multiple of the block, so its bursts vary by up to two blocks.
+constexpr Duration kMaxBurstVariation = std::chrono::milliseconds(40);
+constexpr Duration kMaxRegularBurstLag = std::chrono::seconds(2);
 
 }  // namespace
 
 Duration SampleClock::get_burst_lag() const {
-  return std::min(std::ranges::max(burst_lags_), max_lag_);
+  return std::min(std::ranges::max(burst_lags_), get_max_lag());
+}
+
+Duration SampleClock::get_max_lag() const {
+  // The longest burst may have followed a stall.
+  auto lags = burst_lags_;
+  std::ranges::sort(lags, std::greater());
+  return std::max(max_lag_, std::min(lags[1] + kMaxBurstVariation, kMaxRegularBurstLag));
 }
 
 void SampleClock::end_burst() {
@@ -34,7 +45,7 @@ TimePoint SampleClock::date_block(Duration duration, TimePoint latest_start_time
     }
   }
   Duration lag = std::max(latest_start_time - end_time_.value_or(latest_start_time), {});
-  if (lag > max_lag_) {
+  if (lag > get_max_lag()) {
     lag = {};
   }
   min_lag_ = std::min(min_lag_, lag);
