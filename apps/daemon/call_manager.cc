@@ -166,18 +166,27 @@ bool CallManager::is_ending(const RtpStream& stream) const {
              .value_or(false);
 }
 
-void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
-  // A call can overtake the end of its peer's previous one, whose stream it should take.
-  const auto stream = std::ranges::find_if(rtp_streams_, [&](const RtpStream& each) {
-    return each.conversation.expired() || (each.peer == call.peer && is_ending(each));
+CallManager::RtpStream* CallManager::select_rtp_stream(const IncomingCallEvent& call) {
+  const auto find_stream = [&](const auto& predicate) {
+    const auto stream = std::ranges::find_if(rtp_streams_, predicate);
+    return stream != rtp_streams_.end() ? &*stream : nullptr;
+  };
+  // A call can overtake the end of its peer's previous one, whose stream it should take. That end
+  // takes one deadline, and the new call's frames expire after theirs.
+  RtpStream* stream = find_stream([&](const RtpStream& each) {
+    return each.conversation.expired() ||
+           (each.peer == call.peer && each.deadline <= call.options.deadline && is_ending(each));
   });
-  if (stream == rtp_streams_.end()
-          ? std::ranges::any_of(rtp_streams_, std::bind_front(&CallManager::is_ending, this))
-          : !stream->conversation.expired()) {
-    deferred_calls_[call.call].emplace_back(call);
-    return;
+  if (stream == nullptr) {
+    stream = find_stream(
+        [&](const RtpStream& each) { return each.peer == call.peer && is_ending(each); });
   }
-  if (stream == rtp_streams_.end()) {
+  return stream != nullptr ? stream : find_stream(std::bind_front(&CallManager::is_ending, this));
+}
+
+void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
+  RtpStream* const stream = select_rtp_stream(call);
+  if (stream == nullptr) {
     emit_(make_warning_event(
         fmt::format("declined a call from {}: every stream of --rtp-bridge has a call; raise "
                     "--rtp-streams, which is {}",
@@ -187,12 +196,21 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
                : context_.endpoint.get_call(call.call).decline());
     return;
   }
-  ConversationOptions options{.media = options_.answer_media,
-                              .is_receive_only = options_.allowed_callers.empty()};
-  options.media.rtp_port = stream->port;
-  stream->port->revoke_streams();
-  const auto conversation = create_conversation(std::move(options), emit_);
-  *stream = {stream->port, conversation, call.call, call.peer};
+  std::shared_ptr<Conversation> conversation = stream->conversation.lock();
+  if (!conversation) {
+    ConversationOptions options{.media = options_.answer_media,
+                                .is_receive_only = options_.allowed_callers.empty()};
+    options.media.rtp_port = stream->port;
+    stream->port->revoke_streams();
+    conversation = create_conversation(std::move(options), emit_);
+  } else if (stream->deadline <= call.options.deadline || stream->peer != call.peer ||
+             stream->is_group || call.is_group || conversation->is_ending()) {
+    // Only two calls with the same single peer may share a stream instead of this wait.
+    deferred_calls_[call.call].emplace_back(call);
+    return;
+  }
+  *stream = {stream->port, conversation,          call.call,
+             call.peer,    call.options.deadline, call.is_group};
   conversation->add_incoming_call(call);
   const std::string listen = stream->port->get_addresses().listen.to_string();
   const std::string forward = stream->port->get_addresses().forward.to_string();

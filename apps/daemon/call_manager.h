@@ -43,6 +43,8 @@ class CallManager {
     std::weak_ptr<Conversation> conversation;  ///< Expired while the stream is free.
     CallId call{};
     std::string peer;
+    Duration deadline{};
+    bool is_group = false;
   };
 
   template <typename SpecificEvent>
@@ -52,6 +54,8 @@ class CallManager {
   void answer_call(const IncomingCallEvent& call);
   /// Gives the call the first free stream of the RTP bridge, defers it, or declines it.
   void answer_rtp_call(const IncomingCallEvent& call);
+  /// Returns the stream that `call` should take, which may have an ending call, or null.
+  [[nodiscard]] RtpStream* select_rtp_stream(const IncomingCallEvent& call);
   /// Returns whether `stream` has a call that is about to end.
   [[nodiscard]] bool is_ending(const RtpStream& stream) const;
   /// Returns null if the call must be declined.

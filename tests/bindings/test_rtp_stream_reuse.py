@@ -24,3 +24,35 @@ def test_call_takes_the_stream_of_the_call_that_it_overtakes(loopback_pool, alic
         endpoint.open_call("bob")
         wait_until(lambda: len(up.get_events("rtp_stream")) == 2, "the second call's stream")
     assert up.get_events("warning") == []
+
+
+@pytest.mark.parametrize(
+    ("stream_count", "is_group"),
+    [
+        (1, False),
+        (2, False),
+        (2, True),
+        pytest.param(1, True, marks=pytest.mark.xfail(reason="clients11-6")),
+    ],
+)
+def test_call_does_not_wait_for_one_with_a_longer_deadline(
+    loopback_pool, alice, bob, stream_count, is_group
+):
+    option = loopback_pool.create_bridge().option.replace("--udp-bridge", "--rtp-bridge")
+    up = bob.start_up(option, f"--rtp-streams={stream_count}")
+    with roamlink.Endpoint(alice.state_directory) as endpoint:
+        open_call = endpoint.open_group_call if is_group else endpoint.open_call
+        call = open_call(["bob"] if is_group else "bob", deadline_s=2)
+        up.wait_for_event("rtp_stream")
+
+        def is_heard():
+            call.send_frame(b"\xf8\xff\xfe")
+            return call.get_stats().peer_on_time_frame_count
+
+        wait_until(is_heard, "a frame at bob")
+        call.close()
+        endpoint.open_call("bob")
+        wait_until(lambda: len(up.get_events("rtp_stream")) == 2, "the second call's stream")
+        up.wait_for_event("call_closed")
+    names = [event["event"] for event in up.events]
+    assert names[: names.index("call_closed")].count("rtp_stream") == 2
