@@ -44,6 +44,6 @@ relaying and CPU, which the record does not separate. In its worst second, the p
 
 **The last ones waited for others.** All 26 are in 5 of the 60 failing regions, 2 to 5 s after the first failure, and at most 80 ms of any is due to the failed link. The worst second of a shared link
 is at 0.91 of its capacity in the median, 0.98 at the p90 and 1.07 at most, so a few percent decide whether it has a queue. During these gaps, the queues were offered 60% voice, 16% checks, 14% feedback, 8% copies and 2% others.
-Six of the seven longest gaps are mostly refusals, which follow a queue that has lasted 0.8 s.
+The five longest gaps are mostly refusals, which follow a queue that has lasted 0.8 s.
 
 So the phones have to send fewer bytes in the seconds in which their crews move, before a queue can be measured.
