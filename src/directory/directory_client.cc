@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "directory/beacon_client.h"
 #include "directory/burst_timer.h"
+#include "directory/call_admission.h"
 #include "directory/neighbor_map_exchange.h"
 #include "directory/registry_client.h"
 #include "directory/relay_client.h"
@@ -21,6 +22,7 @@ class DirectoryClient::Implementation {
         context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
         relays_(context_),
+        call_admission_(relays_),
         beacons_(context_),
         map_exchange_(context_),
         burst_timer_(random, now) {
@@ -32,7 +34,7 @@ class DirectoryClient::Implementation {
     bool is_from_relay = false;
     switch (datagram.empty() ? DatagramProtocol::kStun : classify_datagram(datagram.front())) {
       case DatagramProtocol::kRegistry:
-        registry_.handle_datagram(route, datagram, now);
+        handle_registry_datagram(route, datagram, now);
         // The link may have returned while its bindings back off.
         if (!relays_.has_answering_relay(route.link)) relays_.handle_link_return(route.link, now);
         break;
@@ -52,6 +54,13 @@ class DirectoryClient::Implementation {
     }
     finish_input(now);
     return is_from_relay;
+  }
+
+  void handle_registry_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
+    const TimePoint confirmation_time = registry_.get_pool_map_status().confirmation_time;
+    registry_.handle_datagram(route, datagram, now);
+    if (registry_.get_pool_map_status().confirmation_time > confirmation_time)
+      context_.raise_event(directory_event::PoolMapConfirmed{});
   }
 
   void handle_quorum_restart(TimePoint now) {
@@ -102,6 +111,7 @@ class DirectoryClient::Implementation {
     if (now < next_timeout_) return;
     if (now >= relays_.get_next_timeout()) {
       relays_.advance(now);
+      call_admission_.detect_outage(now);
       for (std::size_t index = 0; index < kMaxLinkCount; ++index) {
         report_link_health(static_cast<LinkId>(index), now);
       }
@@ -137,6 +147,7 @@ class DirectoryClient::Implementation {
                               relays_.handle_pool_map_change(now);
                               beacons_.announce_pool_map(now);
                               context_.raise_event(changed);
+                              has_unpolled_map_change_ = true;
                             },
                             [&](auto other) { context_.raise_event(std::move(other)); }},
                  std::move(*event));
@@ -153,9 +164,11 @@ class DirectoryClient::Implementation {
   RegistryClient registry_;
   DirectoryContext context_;
   RelayClient relays_;
+  CallAdmission call_admission_;
   BeaconClient beacons_;
   NeighborMapExchange map_exchange_;
   BurstTimer burst_timer_;
+  bool has_unpolled_map_change_ = false;
   TimePoint record_repeat_time_ = kNever;
   TimePoint next_timeout_ = kNever;
 };
@@ -172,6 +185,7 @@ DirectoryClient::~DirectoryClient() = default;
 void DirectoryClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
   if (link == kCrewLinkId) return;  // It carries neither multicast nor datagrams to servers.
   implementation_->relays_.add_link(link, config, now);
+  implementation_->call_admission_.detect_outage(now);
   implementation_->registry_.add_link(link, config, now);
   implementation_->beacons_.add_link(link, config, now);
   implementation_->finish_input(now);
@@ -179,6 +193,7 @@ void DirectoryClient::add_link(LinkId link, const LinkConfig& config, TimePoint 
 
 void DirectoryClient::remove_link(LinkId link, TimePoint now) {
   implementation_->relays_.remove_link(link);
+  implementation_->call_admission_.detect_outage(now);
   implementation_->registry_.remove_link(link);
   implementation_->beacons_.remove_link(link);
   implementation_->finish_input(now);
@@ -218,6 +233,8 @@ void DirectoryClient::record_flow_timeout(LinkId link, TimePoint send_time, Time
 
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
   implementation_->relays_.handle_clock_discontinuity(now);
+  implementation_->registry_.handle_clock_discontinuity();
+  implementation_->call_admission_.record_outage(now);
   // An idle device resumes often, and its next burst is early enough.
   if (!implementation_->burst_timer_.has_sessions()) return;
   implementation_->relays_.refresh_all_bindings(now);
@@ -354,12 +371,27 @@ const PoolMap& DirectoryClient::get_pool_map() const {
 }
 
 PoolMapStatus DirectoryClient::get_pool_map_status() const {
-  return implementation_->relays_.get_pool_map_status();
+  PoolMapStatus status = implementation_->relays_.get_pool_map_status();
+  const PoolMapStatus registry_status = implementation_->registry_.get_pool_map_status();
+  status.is_outdated |= registry_status.is_outdated;
+  status.confirmation_time = std::min(status.confirmation_time, registry_status.confirmation_time);
+  return status;
 }
 
 void DirectoryClient::request_pool_map_confirmation(TimePoint now) {
   implementation_->relays_.request_pool_map_confirmation(now);
+  implementation_->registry_.request_pool_map_confirmation(now);
   implementation_->finish_input(now);
+}
+
+bool DirectoryClient::admit_incoming_call(TimePoint now) {
+  // The connections apply the revocations of a new map only when they get its event.
+  if (implementation_->has_unpolled_map_change_) return false;
+  const bool is_outdated = get_pool_map_status().is_outdated;
+  if (implementation_->call_admission_.admit_call(is_outdated, now)) return true;
+  if (!is_outdated) implementation_->relays_.refresh_all_bindings(now);
+  implementation_->finish_input(now);
+  return false;
 }
 
 bool DirectoryClient::is_revoked() const { return implementation_->registry_.is_revoked(); }
@@ -377,7 +409,9 @@ void DirectoryClient::advance(TimePoint now) { implementation_->advance(now); }
 TimePoint DirectoryClient::get_next_timeout() const { return implementation_->next_timeout_; }
 
 std::optional<DirectoryEvent> DirectoryClient::poll_event() {
-  return implementation_->context_.poll_event();
+  std::optional<DirectoryEvent> event = implementation_->context_.poll_event();
+  if (!event) implementation_->has_unpolled_map_change_ = false;
+  return event;
 }
 
 }  // namespace roamlink

@@ -8,6 +8,7 @@
 #include "crypto/pool_map_download.h"
 #include "directory/device_pool_map.h"
 #include "directory/lookup_queue.h"
+#include "directory/map_confirmation.h"
 #include "directory/pool_handshake.h"
 #include "directory/record_publisher.h"
 
@@ -68,7 +69,8 @@ class RegistryClient::Implementation {
                  .nonces = NonceSequence(random),
                  .keys = load_pool_keys(cache, identity_->certificate)},
         publisher_(channel_, cache),
-        lookups_(channel_) {
+        lookups_(channel_),
+        confirmation_(channel_) {
     is_revoked_ = channel_.pool_map->is_revoked(identity_->certificate);
     if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
     if (channel_.pool_map->has_lost_revocations()) start_map_request(kNever);
@@ -141,6 +143,19 @@ class RegistryClient::Implementation {
   }
 
   void forget_reported_epochs() { announced_epoch_ = PoolMapContents().epoch; }
+
+  [[nodiscard]] PoolMapStatus get_pool_map_status() const {
+    PoolMapStatus status;
+    status.is_outdated = map_request_ && !map_request_->is_probe;
+    status.confirmation_time = may_have_conflict() ? confirmation_.get_confirmation_time() : kNever;
+    return status;
+  }
+
+  void request_pool_map_confirmation(TimePoint now) {
+    if (may_have_conflict() && !get_pool_map_status().is_outdated) confirmation_.send_requests(now);
+  }
+
+  void handle_clock_discontinuity() { confirmation_.reset(); }
 
   void keep_existing_record() { publisher_.keep_existing_record(); }
   void set_start_time(std::chrono::system_clock::time_point time) {
@@ -226,6 +241,11 @@ class RegistryClient::Implementation {
       return true;
     }
   };
+
+  /// The first epoch has only one map, and every other map has a higher epoch.
+  [[nodiscard]] bool may_have_conflict() const {
+    return channel_.pool_map->get_epoch() > PoolMapContents().epoch;
+  }
 
   template <typename Visitor>
   void visit_requests(Visitor visit) {
@@ -464,7 +484,7 @@ class RegistryClient::Implementation {
         return true;
       }
     }
-    return false;
+    return confirmation_.handle_reply(request_id);
   }
 
   void handle_map_chunk(const RegistryReply& reply, Duration rtt, Duration& min_rtt,
@@ -540,6 +560,7 @@ class RegistryClient::Implementation {
   RegistryChannel channel_;
   RecordPublisher publisher_;
   LookupQueue lookups_;
+  MapConfirmation confirmation_;
   std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
   std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
   std::uint64_t announced_epoch_ = 0;         ///< The highest that the servers still report.
@@ -604,6 +625,16 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
 void RegistryClient::repeat_update(TimePoint now) { implementation_->repeat_update(now); }
 
 void RegistryClient::forget_reported_epochs() { implementation_->forget_reported_epochs(); }
+
+PoolMapStatus RegistryClient::get_pool_map_status() const {
+  return implementation_->get_pool_map_status();
+}
+
+void RegistryClient::request_pool_map_confirmation(TimePoint now) {
+  implementation_->request_pool_map_confirmation(now);
+}
+
+void RegistryClient::handle_clock_discontinuity() { implementation_->handle_clock_discontinuity(); }
 
 void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
 

@@ -591,6 +591,12 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
                       "'roamlink fleet keygen' with a new state directory",
                       name, key_owners[*public_key]));
     }
+    if (public_key && authority_.get_pool_map()->is_revoked(compute_key_serial(*public_key))) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        fmt::format("the public key for '{}' has the digest of a revoked key; run "
+                                    "'roamlink fleet keygen' with a new state directory",
+                                    name));
+    }
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "crypto/name_revocation_checker.h"
 #include "registry/coordinator.h"
 #include "registry/load_shedder.h"
 #include "registry/pool_handshake_responder.h"
@@ -46,6 +47,7 @@ class RequestHandler {
   LoadShedder shedder_;
   TokenBucket retry_after_budget_;
   PoolHandshakeResponder handshakes_;
+  NameRevocationChecker name_revocations_;
 };
 
 }  // namespace roamlink

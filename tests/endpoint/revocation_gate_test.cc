@@ -181,6 +181,43 @@ TEST_F(RevocationGateTest, WithoutAPoolShortContactsDeliverAFile) {
   EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 1);
 }
 
+/// Alice has a map of epoch 3 that the pool never got, and the pool revokes bob in epoch 2.
+class ConflictingMapTest : public RevocationGateTest {
+ protected:
+  ConflictingMapTest() {
+    FleetAuthority copy = network.get_fleet();
+    for (const std::uint32_t serial : {100, 101}) EXPECT_TRUE(copy.revoke_serials({{serial}}));
+    auto identity = std::make_shared<DeviceIdentity>(*alice.identity);
+    identity->pool_map = copy.get_pool_map();
+    alice.core.reset();
+    alice.identity = identity;
+    network.restart_phone(alice);
+    network.run_for(5s);
+  }
+};
+
+TEST_F(ConflictingMapTest, NewFileWaitsForAMapWithoutAHigherEpoch) {
+  deliver_first_file();
+  revoke_bob_unnoticed();
+  network.run_for(60s);  // The servers' notices have ended.
+  send_file("second");
+  expect_no_leak(0s);
+}
+
+TEST_F(ConflictingMapTest, ReachablePoolDelaysAFileByARoundTrip) {
+  bob.pool_return_time = kDistantPast;
+  deliver_first_file();
+  send_file("second");
+  network.run_for(300ms);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 2);
+}
+
+TEST_F(RevocationGateTest, DISABLED_KnownIssueFileWaitsForAPoolThatIsLaterThanTheTimeout) {
+  revoke_bob_unnoticed();
+  send_file("map");
+  expect_no_leak(5s);
+}
+
 /// The parameter is the RTT to the pool in milliseconds.
 class SlowPoolTest : public RevocationGateTest, public testing::WithParamInterface<int> {
  protected:

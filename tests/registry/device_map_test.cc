@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "crypto/sealed_datagram.h"
 #include "directory/device_pool_map.h"
 #include "pool_fixture.h"
 #include "registry/membership.h"
@@ -163,6 +164,90 @@ TEST_F(DeviceMapTest, DeviceWithPoolKeysCannotRegisterAfterRevocationOfItsName) 
   EXPECT_EQ(pool.run_update(reader, 3s), 0);
   EXPECT_EQ(reader.client->get_pool_map().get_epoch(), 1);
   EXPECT_TRUE(reader.client->is_revoked());
+}
+
+/// The pool revokes the name of `reader`, which has pool keys, and does not know its serial.
+class RevokedNameTest : public DeviceMapTest {
+ protected:
+  void SetUp() override {
+    version = pool.run_update(writer);
+    revoke_name(1);
+  }
+
+  void revoke_name(std::uint64_t time_ms) {
+    reader.client.reset();
+    ASSERT_THAT(pool.fleet.add_revocations({.names = {{reader.get_id(), time_ms}}}), IsOk());
+    pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+    pool.run_for(1s);
+  }
+
+  /// Returns the status with which a server answers one lookup of `identity` with `certificate`.
+  RegistryReplyStatus send_lookup(const DeviceIdentity& identity, ByteView certificate) {
+    const std::uint32_t serial = identity.certificate.serial;
+    const SymmetricKey key = derive_registry_key(pool.get_server(first).identity->pool_secret,
+                                                 serial, identity.device_id);
+    SealedDatagramWriter datagram;
+    encode_request_header({false, static_cast<ServerId>(first), serial, identity.device_id},
+                          datagram.get_writer());
+    datagram.begin_plaintext(nonces.generate_nonce());
+    encode_registry_request(
+        {.kind = RegistryRequestKind::kLookup, .certificate = certificate, .peer = writer.get_id()},
+        datagram.get_writer());
+    const ByteView sealed = datagram.seal_datagram(key);
+    pool.held_packets.clear();
+    pool.should_hold = [&](const Packet& packet) { return packet.destination == reader.node; };
+    pool.deliver_packet({reader.node, first, LinkId{0}, Bytes(sealed.begin(), sealed.end())});
+    pool.run_for(50ms);
+    for (Packet& packet : pool.held_packets) {
+      const auto plaintext = open_sealed_datagram(key, packet.payload, kRegistryReplyHeaderSize);
+      const auto reply = plaintext ? decode_registry_reply(*plaintext) : std::nullopt;
+      if (reply && reply->status != RegistryReplyStatus::kEpochNotice) return reply->status;
+    }
+    return RegistryReplyStatus::kUnavailable;
+  }
+
+  // NOLINTBEGIN(readability-identifier-naming,*-non-private-member-variables-in-classes)
+  std::uint64_t version = 0;
+  NonceSequence nonces{pool.random};
+  // NOLINTEND(readability-identifier-naming,*-non-private-member-variables-in-classes)
+};
+
+TEST_F(RevokedNameTest, DeviceWithPoolKeysGetsNoRecord) {
+  pool.start_device(reader);
+  EXPECT_THAT(look_up_writer(), IsError(ErrorCode::kPermissionDenied, "revoked"));
+}
+
+TEST_F(RevokedNameTest, CertificateWithAnInvalidSignatureGetsNoRecord) {
+  Certificate certificate = reader.identity->certificate;
+  certificate.last_revocation_time_ms = 1;
+  EXPECT_EQ(send_lookup(*reader.identity, encode_certificate(certificate)),
+            RegistryReplyStatus::kRevoked);
+}
+
+TEST_F(RevokedNameTest, ReplacementIsServedUntilTheNextRevocationOfItsName) {
+  const DeviceIdentity replacement =
+      pool.fleet.issue_device(reader.identity->certificate.name, pool.random);
+  const Bytes certificate = encode_certificate(replacement.certificate);
+  EXPECT_EQ(send_lookup(replacement, {}), RegistryReplyStatus::kCertificateRequired);
+  EXPECT_EQ(send_lookup(replacement, certificate), RegistryReplyStatus::kRecord);
+  EXPECT_EQ(send_lookup(*reader.identity, {}), RegistryReplyStatus::kCertificateRequired);
+  EXPECT_EQ(send_lookup(*reader.identity, certificate), RegistryReplyStatus::kRevoked);
+  revoke_name(2);
+  EXPECT_EQ(send_lookup(replacement, {}), RegistryReplyStatus::kRevoked);
+}
+
+TEST_F(RevokedNameTest, ReplacementLooksUpAndRegistersAtRestartedServers) {
+  reader.identity = std::make_shared<DeviceIdentity>(
+      pool.fleet.issue_device(reader.identity->certificate.name, pool.random));
+  pool.start_device(reader);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_NE(pool.run_update(reader), 0);
+    for (const Node server : {first, second, third}) pool.start_server(server);
+    pool.run_for(2s);
+    if (round == 1) {
+      EXPECT_THAT(look_up_writer(), IsCurrentVersion(version));
+    }
+  }
 }
 
 class DamagedRevocationsTest : public DeviceMapTest {
