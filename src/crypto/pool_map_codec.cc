@@ -9,6 +9,8 @@
 #include <numeric>
 #include <set>
 
+#include "crypto/digest_serials.h"
+
 namespace roamlink {
 namespace {
 
@@ -156,10 +158,10 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
                               servers.size());
   }
   const std::vector<std::uint32_t>& serials = contents.revocations.serials;
-  const auto key_count = static_cast<std::size_t>(std::ranges::count_if(
-      serials, [](std::uint32_t serial) { return serial >= kFirstKeySerial; }));
-  const std::size_t revocation_count =
-      std::max({serials.size() - key_count, key_count, contents.revocations.names.size()});
+  // Only the size of the map limits the digests.
+  const auto serial_count = static_cast<std::size_t>(std::ranges::count_if(
+      serials, [](std::uint32_t serial) { return serial < kFirstDigestSerial; }));
+  const std::size_t revocation_count = std::max(serial_count, contents.revocations.names.size());
   if (revocation_count > kMaxRevokedSerialCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("a pool map holds at most {} revocations, not {}",

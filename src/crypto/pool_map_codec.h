@@ -6,10 +6,6 @@
 
 namespace roamlink {
 
-/// No certificate has this serial or a higher one. In a pool map, those are digests of revoked
-/// keys, and have a limit of their own.
-inline constexpr std::uint32_t kFirstKeySerial = 0x9000'0000;
-
 /// Checks the limits, the ordering, and that no two servers share a name or a port.
 [[nodiscard]] Result<void> validate_pool_map_contents(const PoolMapContents& contents);
 /// Checks that `server` can replicate with each of `others`. A stored map need not satisfy this.

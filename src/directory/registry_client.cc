@@ -227,7 +227,7 @@ class RegistryClient::Implementation {
     /// If not 0, selects the next of the maps that `offered_fingerprint` combines.
     std::uint64_t selector = 0;
     std::uint64_t offered_fingerprint = 0;
-    std::size_t outdated_reply_count = 0;  ///< Of replies that lacked the announced map.
+    std::size_t outdated_reply_count = 0;  ///< Of consecutive replies without the announced map.
 
     /// Makes `download` that of `next_key`. Returns whether it was another one.
     bool select_download(DownloadKey next_key) {
@@ -257,6 +257,7 @@ class RegistryClient::Implementation {
 
   void set_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
     map_error_.clear();
+    abandoned_request_.reset();
     // Attempts point into the old map.
     visit_requests([](RetryState& retry) { retry.attempts.clear(); });
     if (map->get_epoch() >= announced_epoch_ && !map->has_lost_revocations()) map_request_.reset();
@@ -277,6 +278,11 @@ class RegistryClient::Implementation {
   }
 
   void start_map_request(TimePoint now) {
+    if (abandoned_request_ && (!map_request_ || map_request_->key == DownloadKey())) {
+      map_request_ = std::move(abandoned_request_);
+      map_request_->retry = {};
+      map_request_->outdated_reply_count = 0;
+    }
     if (!map_request_) map_request_ = std::make_unique<MapRequest>();
     map_request_->is_probe = false;
     next_timeout_ = std::min(next_timeout_, now);
@@ -506,12 +512,15 @@ class RegistryClient::Implementation {
         return;
       }
       announced_epoch_ = reply.epoch;
+      // These replies may all be from one server that lags.
+      if (map_request_->download.get_offset() > 0) abandoned_request_ = std::move(map_request_);
       map_request_.reset();
       if (channel_.pool_map->has_lost_revocations()) {
         set_pool_map(restore_device_pool_map(*channel_.pool_map, *identity_, cache_), now);
       }
       return;
     }
+    map_request_->outdated_reply_count = 0;
     const bool has_switched = map_request_->select_download({reply.epoch, reply.chunk.total_size});
     if (!map_request_->download.add_chunk(reply.epoch, reply.chunk) && !has_switched) return;
     RetryState& retry = map_request_->retry;
@@ -563,7 +572,9 @@ class RegistryClient::Implementation {
   MapConfirmation confirmation_;
   std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
   std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
-  std::uint64_t announced_epoch_ = 0;         ///< The highest that the servers still report.
+  /// A partial download that no server continued. The next announcement resumes it.
+  std::unique_ptr<MapRequest> abandoned_request_;
+  std::uint64_t announced_epoch_ = 0;  ///< The highest that the servers still report.
   /// Of the last maps whose revocations the device has taken, oldest first.
   std::vector<std::uint64_t> known_fingerprints_;
   std::vector<std::uint64_t> neighbor_fingerprints_;  ///< The same for maps from neighbors.

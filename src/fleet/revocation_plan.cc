@@ -8,20 +8,13 @@
 #include <map>
 #include <ranges>
 
-#include "crypto/pool_map_codec.h"
+#include "crypto/digest_serials.h"
 
 namespace roamlink {
 
 std::uint64_t read_unix_time_ms() {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
   return std::max<std::int64_t>(time / std::chrono::milliseconds(1), 0);
-}
-
-std::uint32_t compute_key_serial(const PublicKey& key) {
-  constexpr std::uint64_t kKeySerialCount = (std::uint64_t{1} << 32) - kFirstKeySerial;
-  const Digest digest = compute_hash({as_byte_view("roamlink revoked key"), key});
-  return kFirstKeySerial +
-         static_cast<std::uint32_t>(ByteReader(digest).read<std::uint64_t>() % kKeySerialCount);
 }
 
 RevocationSet plan_revocations(std::span<const std::string> names, const IssuedCertificates& issued,

@@ -17,10 +17,6 @@ namespace roamlink {
 /// Returns the Unix time in milliseconds, or 0 if the system clock is before 1970.
 [[nodiscard]] std::uint64_t read_unix_time_ms();
 
-/// Returns the digest that stands for `key` among the revoked serials. It tells a restored fleet
-/// directory of a revoked key whose certificate never reached the pool.
-[[nodiscard]] std::uint32_t compute_key_serial(const PublicKey& key);
-
 /// Returns the revocations of `names` and of all their known serials and keys, in any order. The
 /// time of each is `now_ms`, or else the lowest that is above those in `issued` and `current`.
 [[nodiscard]] RevocationSet plan_revocations(std::span<const std::string> names,

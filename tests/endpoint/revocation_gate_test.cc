@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "crypto/digest_serials.h"
 #include "endpoint/local_network.h"
 #include "roamlink/transfer_manager.h"
 
@@ -180,6 +181,27 @@ TEST_F(RevocationGateTest, WithoutAPoolShortContactsDeliverAFile) {
   }
   EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 1);
 }
+
+/// The parameter is whether the revocation of the offline bob comes with a replacement.
+class QueuedFileTest : public RevocationGateTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(QueuedFileTest, WaitsOnlyForAReplacementThatStartsLater) {
+  bob.set_connectivity(false);
+  send_file("queued");
+  network.run_for(20s);
+  const NameRevocation name{bob.identity->device_id, 1};
+  RevocationSet revocations{{bob.identity->certificate.serial}, {name}};
+  if (GetParam()) revocations.serials.push_back(compute_replacement_serial(name));
+  ASSERT_TRUE(network.get_fleet().add_revocations(revocations));
+  network.get_pool().set_pool_map(network.get_fleet().get_pool_map(), network.now);
+  network.run_for(60s);
+  EXPECT_EQ(count_events<TransferFailedEvent>(alice), GetParam() ? 0 : 1);
+  network.add_phone("bob");
+  network.run_for(30s);
+  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), GetParam() ? 1 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, QueuedFileTest, testing::Bool());
 
 /// Alice has a map of epoch 3 that the pool never got, and the pool revokes bob in epoch 2.
 class ConflictingMapTest : public RevocationGateTest {

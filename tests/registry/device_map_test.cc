@@ -166,6 +166,47 @@ TEST_F(DeviceMapTest, DeviceWithPoolKeysCannotRegisterAfterRevocationOfItsName) 
   EXPECT_TRUE(reader.client->is_revoked());
 }
 
+/// `first` lacks a map of 24 KB that the other servers have.
+class LaggingServerTest : public DeviceMapTest {
+ protected:
+  void SetUp() override {
+    pool.should_hold = [this](const Packet& packet) {
+      if (packet.is_replication()) return packet.has_endpoint(first);
+      if (packet.destination != reader.node || packet.source == first) return false;
+      return is_chunk_lost(++reply_count);
+    };
+    RevocationSet revocations{std::vector<std::uint32_t>(6000)};
+    std::iota(revocations.serials.begin(), revocations.serials.end(), 100);
+    ASSERT_THAT(pool.fleet.add_revocations(revocations), IsOk());
+    pool.get_server(second).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+    pool.run_for(2s);
+  }
+
+  /// Returns whether the reader has the map 20 s after one announcement.
+  bool announce_map() {
+    reader.client->handle_pool_epoch(pool.fleet.get_pool_map()->get_epoch(), pool.now);
+    pool.run_for(20s);
+    return reader.client->get_pool_map().is_revoked(100);
+  }
+
+  // NOLINTBEGIN(readability-identifier-naming,*-non-private-member-variables-in-classes)
+  std::function<bool(int)> is_chunk_lost;
+  int reply_count = 0;
+  // NOLINTEND(readability-identifier-naming,*-non-private-member-variables-in-classes)
+};
+
+TEST_F(LaggingServerTest, DownloadSurvivesRetriesThatReachTheLaggingServer) {
+  is_chunk_lost = [](int number) { return number % 3 == 0; };
+  EXPECT_TRUE(announce_map());
+}
+
+TEST_F(LaggingServerTest, DownloadResumesAfterOnlyTheLaggingServerHasAnswered) {
+  is_chunk_lost = [](int number) { return number > 15; };
+  ASSERT_FALSE(announce_map());
+  reply_count = 0;
+  EXPECT_TRUE(announce_map());
+}
+
 /// The pool revokes the name of `reader`, which has pool keys, and does not know its serial.
 class RevokedNameTest : public DeviceMapTest {
  protected:
