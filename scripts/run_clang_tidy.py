@@ -21,7 +21,7 @@ CACHE_DIRECTORY = (
     Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "roamlink" / "clang-tidy"
 )
 CLANG_TIDY = [
-    "clang-tidy-19",
+    "clang-tidy-22",
     "--quiet",
     "--extra-arg=-Wno-unknown-warning-option",
     "--extra-arg=-fno-caret-diagnostics",
