@@ -226,6 +226,20 @@ TEST_F(ConflictingMapTest, NewFileWaitsForAMapWithoutAHigherEpoch) {
   expect_no_leak(0s);
 }
 
+TEST_F(ConflictingMapTest, RelaysAloneDoNotConfirmTheMap) {
+  revoke_bob_unnoticed();
+  const std::uint16_t registry_port = alice.core->get_pool_map().get_servers().front().base_port;
+  const TimePoint return_time = network.now + 1s;
+  network.find_uplink_delay = [&](const Phone&, const RecordedDatagram& datagram) {
+    const bool is_lost =
+        datagram.route.remote.get_port() == registry_port && network.now < return_time;
+    return is_lost ? std::nullopt : std::optional<Duration>(0ms);
+  };
+  network.restart_phone(alice);
+  send_file("map");
+  expect_no_leak(0s);
+}
+
 TEST_F(ConflictingMapTest, ReachablePoolDelaysAFileByARoundTrip) {
   bob.pool_return_time = kDistantPast;
   deliver_first_file();
