@@ -106,7 +106,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   if (!send_time) return PacketResult::kAccepted;
 
   is_review_due_ |= !has_only_frames(*payload);
-  state_.handle_state(std::move(*state), now);
+  state_.handle_state(std::move(*state), packet.relay.has_value(), now);
   if (payload->acknowledgement) {
     state_.handle_acknowledgement(*payload->acknowledgement);
     if (!state_.has_unacknowledged_calls()) builder_.record_list_acknowledgement(now);

@@ -1,4 +1,4 @@
-# tops-1: `fleet enroll --replace` failed the queued files unless the new phone registered within seconds
+# ops11-1: `fleet enroll --replace` failed the queued files unless the new phone registered within seconds
 
 - **Found by:** An independent test of the operator's tools, on the real programs.
 - **Symptom:** While the operator copied `identity` to the new phone, every online sender failed its queue for that name with `revoked`.

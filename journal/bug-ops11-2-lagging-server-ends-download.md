@@ -1,4 +1,4 @@
-# tops-2: one lagging server made a phone discard its download of the pool map
+# ops11-2: one lagging server made a phone discard its download of the pool map
 
 - **Found by:** An independent test of the operator's tools, on the real programs.
 - **Symptom:** With 10% loss, a large delta and one server cut off from replication, a phone had no map after 45 s, and sent a file to a revoked phone.
