@@ -11,5 +11,5 @@
 - **Failed first version:** It accepted an offer that arrived in the same batch as the last chunk of the map, before the connections had applied that. It also delayed
   calls in fleets that never had a server, which changed `ElasticCallTest`, and offers that a relay had already checked, which changed the seed gate.
 - **Cost:** A phone with a link that could reach the pool, and does not, delays a call by 1 s plus three RTTs, once per 30 s. A download of a map delays calls by up to 5 s.
-- **Remains:** A pool that is later than the timeout, as for [files](bug-limit-23-conflicting-map.md); a phone with only a mesh, or that has never reached a server; an outage between two keepalives, which the phone cannot detect. A phone's own calls do not wait.
+- **Remains:** A pool that is later than the timeout, as for [files](bug-limit-23-conflicting-map.md); a phone with only a mesh, or in its first start until a relay answers, where waiting changed the seed gate's counts; an outage between two keepalives, which the phone cannot detect. A phone's own calls do not wait.
 - **Test:** `CallAdmissionTest`; the rest in `tests/known_issues/test_missed_revocation.py`.

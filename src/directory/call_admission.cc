@@ -29,7 +29,8 @@ bool CallAdmission::admit_call(bool is_map_outdated, TimePoint now) {
     check_time_ = kDistantPast;
     return true;
   }
-  if (relays_.is_isolated()) return true;
+  const bool was_ever_online = has_reached_pool_ || report_time != kDistantPast || is_map_outdated;
+  if (!was_ever_online || relays_.is_isolated()) return true;
   if (now >= check_time_ + kCheckLifetime) check_time_ = now;
   return now >= check_time_ + get_timeout(is_map_outdated);
 }

@@ -9,7 +9,8 @@ namespace roamlink {
 /// offline first lets a relay report its pool map, and downloads that if it is newer.
 class CallAdmission {
  public:
-  explicit CallAdmission(const RelayClient& relays) : relays_(relays) {}
+  CallAdmission(const RelayClient& relays, bool has_reached_pool)
+      : relays_(relays), has_reached_pool_(has_reached_pool) {}
 
   /// Notes an outage if no relay answers. Follows each change of the links and each timeout.
   void detect_outage(TimePoint now);
@@ -23,6 +24,7 @@ class CallAdmission {
   [[nodiscard]] Duration get_timeout(bool is_map_outdated) const;
 
   const RelayClient& relays_;
+  const bool has_reached_pool_;  ///< In an earlier start.
   TimePoint outage_time_ = kDistantPast;
   TimePoint check_time_ = kDistantPast;  ///< The start of the last wait, unless that succeeded.
 };

@@ -22,7 +22,7 @@ class DirectoryClient::Implementation {
         context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
         relays_(context_),
-        call_admission_(relays_),
+        call_admission_(relays_, registry_.get_pool_keys() != nullptr),
         beacons_(context_),
         map_exchange_(context_),
         burst_timer_(random, now) {
