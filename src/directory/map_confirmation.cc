@@ -29,13 +29,25 @@ void MapConfirmation::send_requests(TimePoint now) {
   }
 }
 
-bool MapConfirmation::handle_reply(std::uint64_t request_id) {
+bool MapConfirmation::handle_reply(std::uint64_t request_id, bool is_map_known) {
   const auto request = std::ranges::find(requests_, request_id, &Request::request_id);
   if (request == requests_.end()) return false;
   ServerState& server = servers_[request->server];
-  server = {.confirmation_time = std::max(server.confirmation_time, request->send_time)};
+  server.unanswered_count = 0;
+  server.has_unknown_map = !is_map_known;
+  if (is_map_known)
+    server.confirmation_time = std::max(server.confirmation_time, request->send_time);
   requests_.erase(request);
   return true;
+}
+
+bool MapConfirmation::has_conflicting_majority() const {
+  const RegistryChannel::Servers homes = channel_.get_home_servers(channel_.identity.device_id);
+  const auto conflict_count = std::ranges::count_if(homes, [&](const ServerInfo* home) {
+    const auto server = servers_.find(home->id);
+    return server != servers_.end() && server->second.has_unknown_map;
+  });
+  return 2 * conflict_count > std::ssize(homes);
 }
 
 void MapConfirmation::reset() {

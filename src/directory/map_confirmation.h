@@ -18,10 +18,13 @@ class MapConfirmation {
   /// Sends one request to each home, unless it has just done so. The caller repeats it.
   void send_requests(TimePoint now);
   /// Returns false if `request_id` is not that of a pending request.
-  bool handle_reply(std::uint64_t request_id);
+  bool handle_reply(std::uint64_t request_id, bool is_map_known);
+  /// Returns whether the last replies of a majority of the homes named an unknown map.
+  [[nodiscard]] bool has_conflicting_majority() const;
   /// Discards the replies and the pending requests.
   void reset();
-  /// Returns the latest time since which a majority of the homes has answered, or `kDistantPast`.
+  /// Returns the latest time since which a majority of the homes has named a known map, or
+  /// `kDistantPast`.
   [[nodiscard]] TimePoint get_confirmation_time() const;
 
  private:
@@ -32,8 +35,9 @@ class MapConfirmation {
   };
 
   struct ServerState {
-    TimePoint confirmation_time = kDistantPast;  ///< When the last answered request was sent.
+    TimePoint confirmation_time = kDistantPast;  ///< When that request was sent.
     unsigned unanswered_count = 0;               ///< Selects the link of the next request.
+    bool has_unknown_map = false;
   };
 
   RegistryChannel& channel_;

@@ -146,7 +146,10 @@ class RegistryClient::Implementation {
 
   [[nodiscard]] PoolMapStatus get_pool_map_status() const {
     PoolMapStatus status;
-    status.is_outdated = map_request_ && !map_request_->is_probe;
+    // The unknown map of a minority is usually an older one.
+    status.is_outdated = map_request_ && !map_request_->is_probe &&
+                         (announced_epoch_ > channel_.pool_map->get_epoch() ||
+                          confirmation_.has_conflicting_majority());
     status.confirmation_time = may_have_conflict() ? confirmation_.get_confirmation_time() : kNever;
     return status;
   }
@@ -490,7 +493,7 @@ class RegistryClient::Implementation {
         return true;
       }
     }
-    return confirmation_.handle_reply(request_id);
+    return confirmation_.handle_reply(request_id, !is_unknown_map(reply.map_fingerprint));
   }
 
   void handle_map_chunk(const RegistryReply& reply, Duration rtt, Duration& min_rtt,

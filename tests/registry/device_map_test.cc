@@ -207,6 +207,25 @@ TEST_F(LaggingServerTest, DownloadResumesAfterOnlyTheLaggingServerHasAnswered) {
   EXPECT_TRUE(announce_map());
 }
 
+TEST_F(DeviceMapTest, OlderMapOfOneServerDoesNotDelayTheConfirmation) {
+  revoke_serials(pool.fleet, {100});
+  pool.get_server(first).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(2s);
+  pool.should_hold = [this](const Packet& packet) {
+    // No chunk of a download arrives.
+    return packet.is_replication() ? packet.has_endpoint(first) : packet.payload.size() > 200;
+  };
+  revoke_serials(pool.fleet, {101});
+  pool.get_server(second).process->adopt_pool_map(pool.fleet.get_pool_map(), pool.now);
+  pool.run_for(2s);
+  offer_map(pool.fleet);
+  reader.client->request_pool_map_confirmation(pool.now);
+  const TimePoint request_time = pool.now;
+  pool.run_for(25ms);
+  EXPECT_FALSE(reader.client->get_pool_map_status().is_outdated);
+  EXPECT_EQ(reader.client->get_pool_map_status().confirmation_time, request_time);
+}
+
 /// The pool revokes the name of `reader`, which has pool keys, and does not know its serial.
 class RevokedNameTest : public DeviceMapTest {
  protected:
