@@ -5,13 +5,18 @@
 #include "base/overloaded.h"
 #include "directory/beacon_client.h"
 #include "directory/burst_timer.h"
-#include "directory/call_admission.h"
 #include "directory/neighbor_map_exchange.h"
 #include "directory/registry_client.h"
 #include "directory/relay_client.h"
 #include "wire/datagram_type.h"
 
 namespace roamlink {
+namespace {
+
+/// Leaves a caller half of its connect timeout.
+constexpr Duration kMaxAdmissionDelay = 5s;
+
+}  // namespace
 
 class DirectoryClient::Implementation {
  public:
@@ -22,7 +27,6 @@ class DirectoryClient::Implementation {
         context_(identity, sink, random, cache, drop_counters,
                  [this]() -> const PoolMap& { return registry_.get_pool_map(); }),
         relays_(context_),
-        call_admission_(relays_, registry_.get_pool_keys() != nullptr),
         beacons_(context_),
         map_exchange_(context_),
         burst_timer_(random, now) {
@@ -111,7 +115,6 @@ class DirectoryClient::Implementation {
     if (now < next_timeout_) return;
     if (now >= relays_.get_next_timeout()) {
       relays_.advance(now);
-      call_admission_.detect_outage(now);
       for (std::size_t index = 0; index < kMaxLinkCount; ++index) {
         report_link_health(static_cast<LinkId>(index), now);
       }
@@ -148,6 +151,7 @@ class DirectoryClient::Implementation {
                               beacons_.announce_pool_map(now);
                               context_.raise_event(changed);
                               has_unpolled_map_change_ = true;
+                              admission_timeout_ = kNever;
                             },
                             [&](auto other) { context_.raise_event(std::move(other)); }},
                  std::move(*event));
@@ -164,11 +168,11 @@ class DirectoryClient::Implementation {
   RegistryClient registry_;
   DirectoryContext context_;
   RelayClient relays_;
-  CallAdmission call_admission_;
   BeaconClient beacons_;
   NeighborMapExchange map_exchange_;
   BurstTimer burst_timer_;
   bool has_unpolled_map_change_ = false;
+  TimePoint admission_timeout_ = kNever;  ///< Of the calls that wait for the current download.
   TimePoint record_repeat_time_ = kNever;
   TimePoint next_timeout_ = kNever;
 };
@@ -185,7 +189,6 @@ DirectoryClient::~DirectoryClient() = default;
 void DirectoryClient::add_link(LinkId link, const LinkConfig& config, TimePoint now) {
   if (link == kCrewLinkId) return;  // It carries neither multicast nor datagrams to servers.
   implementation_->relays_.add_link(link, config, now);
-  implementation_->call_admission_.detect_outage(now);
   implementation_->registry_.add_link(link, config, now);
   implementation_->beacons_.add_link(link, config, now);
   implementation_->finish_input(now);
@@ -193,7 +196,6 @@ void DirectoryClient::add_link(LinkId link, const LinkConfig& config, TimePoint 
 
 void DirectoryClient::remove_link(LinkId link, TimePoint now) {
   implementation_->relays_.remove_link(link);
-  implementation_->call_admission_.detect_outage(now);
   implementation_->registry_.remove_link(link);
   implementation_->beacons_.remove_link(link);
   implementation_->finish_input(now);
@@ -234,7 +236,6 @@ void DirectoryClient::record_flow_timeout(LinkId link, TimePoint send_time, Time
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
   implementation_->relays_.handle_clock_discontinuity(now);
   implementation_->registry_.handle_clock_discontinuity();
-  implementation_->call_admission_.record_outage(now);
   // An idle device resumes often, and its next burst is early enough.
   if (!implementation_->burst_timer_.has_sessions()) return;
   implementation_->relays_.refresh_all_bindings(now);
@@ -387,11 +388,13 @@ void DirectoryClient::request_pool_map_confirmation(TimePoint now) {
 bool DirectoryClient::admit_incoming_call(TimePoint now) {
   // The connections apply the revocations of a new map only when they get its event.
   if (implementation_->has_unpolled_map_change_) return false;
-  const bool is_outdated = get_pool_map_status().is_outdated;
-  if (implementation_->call_admission_.admit_call(is_outdated, now)) return true;
-  if (!is_outdated) implementation_->relays_.refresh_all_bindings(now);
-  implementation_->finish_input(now);
-  return false;
+  TimePoint& timeout = implementation_->admission_timeout_;
+  if (!get_pool_map_status().is_outdated) {
+    timeout = kNever;
+    return true;
+  }
+  timeout = std::min(timeout, now + kMaxAdmissionDelay);
+  return now >= timeout;
 }
 
 bool DirectoryClient::is_revoked() const { return implementation_->registry_.is_revoked(); }

@@ -209,7 +209,7 @@ class DirectoryClient {
   [[nodiscard]] PoolMapStatus get_pool_map_status() const;
   /// Asks the home servers which pool map they have. Rate-limited; the caller repeats it.
   void request_pool_map_confirmation(TimePoint now);
-  /// Returns whether a peer may open a call now; see CallAdmission. Otherwise asks the relays.
+  /// Returns false for up to 5 s while a newer pool map, which may revoke the caller, is due.
   [[nodiscard]] bool admit_incoming_call(TimePoint now);
   /// Returns whether a server or the pool map has said that this device is revoked.
   [[nodiscard]] bool is_revoked() const;

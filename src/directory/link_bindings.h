@@ -96,8 +96,6 @@ class LinkBindings {
   }
   /// Returns whether some relay answered the last request that it was sent on this link.
   [[nodiscard]] bool has_answering_relay() const;
-  /// Returns whether the link probably has no route to the pool.
-  [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] std::optional<SocketAddress> find_relay_address(ServerId server) const {
     return find_relay_address(server, family_);
   }
@@ -130,6 +128,8 @@ class LinkBindings {
   [[nodiscard]] std::optional<SocketAddress> find_local_address(AddressFamily family) const;
   [[nodiscard]] Slot* find_slot(ServerId server);
   [[nodiscard]] Duration get_request_timeout(const BindingState& state) const;
+  /// Returns whether the link probably has no route to the pool.
+  [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool is_advertised(const Slot& slot) const;
   /// Returns the preferred family, unless only the other has a binding that answers.
   [[nodiscard]] AddressFamily select_working_family() const;

@@ -165,17 +165,6 @@ PoolMapStatus RelayClient::get_pool_map_status() const {
   return status;
 }
 
-TimePoint RelayClient::get_epoch_report_time() const {
-  TimePoint time = kDistantPast;
-  for (const HomeRelay& relay : pool_.relays) time = std::max(time, relay.epoch_time);
-  return time;
-}
-
-bool RelayClient::is_isolated() const {
-  return !pool_.keys ||
-         std::ranges::all_of(links_, [](const auto& link) { return !link || link->is_isolated(); });
-}
-
 void RelayClient::request_pool_map_confirmation(TimePoint now) {
   confirmation_request_end_ = now + kConfirmationRequestLifetime;
   if (!get_pool_map_status().is_outdated) refresh_all_bindings(now);

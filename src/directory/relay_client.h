@@ -27,10 +27,6 @@ class RelayClient {
   [[nodiscard]] bool poll_quorum_restart();
 
   [[nodiscard]] PoolMapStatus get_pool_map_status() const;
-  /// Returns when the last request left that any home relay has answered with its epoch.
-  [[nodiscard]] TimePoint get_epoch_report_time() const;
-  /// Returns whether no relay can answer: the device has no pool keys, or only isolated meshes.
-  [[nodiscard]] bool is_isolated() const;
   void request_pool_map_confirmation(TimePoint now);
   void keep_existing_certificate() { pool_.keeps_existing_certificate = true; }
 

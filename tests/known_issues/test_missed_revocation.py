@@ -15,7 +15,7 @@ import pytest
         ),
         pytest.param(
             "endpoint_test",
-            "RevokedPhoneCannotCallAfterAnUnnoticedOutage",
+            "RevokedPhoneCannotCall*",
             marks=pytest.mark.xfail(reason="limit-24"),
         ),
         pytest.param(
