@@ -18,3 +18,4 @@
 - **Test:** `LinkMonitorTest.DownlinkQueueOutlastsItsVoiceUntilAProofIsFaster`, `ProofShowsADownlinkQueueThatPrecedesTheFirstVoice` and
   `LinkRankingTest.VoiceDoesNotReturnFromAGatewayIntoAnUnmeasuredQueue`. The lab test passed 6 of 6 runs, each with all frames from one second after the fault.
 - **Open:** The first move to the gateway still loses 7 to 9 frames in that test.
+- **Tried:** The same rule against a metered link raised the exempt late frames of seed 1411120, which has hidden clock steps, from 21 to 36.
