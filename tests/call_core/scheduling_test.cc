@@ -348,6 +348,17 @@ TEST(SelectEncodingTest, KeepsALargerReserveUntilTheListenerReports) {
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
+TEST(SelectEncodingTest, MovingCrewPacksAsFarAsTheBaseDelayAllows) {
+  StreamNeeds needs{
+      .deadline = 94ms, .min_frame_size = 80, .max_frame_size = 80, .expects_queue = true};
+  for (const auto& [base_delay, expected_count] : {std::pair{40ms, 3}, {64ms, 2}, {75ms, 1}}) {
+    const PathSnapshot path = make_path({}, kWifi, {}, base_delay);
+    EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, expected_count);
+  }
+  needs.is_emergency = needs.is_in_crew = true;
+  EXPECT_EQ(select_encoding(make_path({}, kWifi, {}, 40ms), needs, {}).frames_per_packet, 1);
+}
+
 TEST(SelectEncodingTest, SmallGroupTakesPairsOnlyOnABusyLink) {
   PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
   path.level = 0.5F;

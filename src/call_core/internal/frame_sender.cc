@@ -118,6 +118,7 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
   needs.is_in_crew = links_.is_in_crew();
+  needs.expects_queue = links_.expects_queue();
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;
@@ -139,6 +140,7 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .previous_slack = previous_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .is_in_crew = links_.is_in_crew(),
+          .expects_queue = links_.expects_queue(),
           .has_met_queue = now - queue_time_ < kQueueMemory,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),

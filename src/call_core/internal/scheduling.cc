@@ -435,6 +435,12 @@ bool shares_pairs(const PathSnapshot& primary, const StreamNeeds& needs) {
          (needs.has_many_listeners || needs.has_thin_link || primary.is_contended);
 }
 
+/// Returns whether packing precedes any measurement: the queue that a moving crew is about to build
+/// would make frames late before a report shows it.
+bool packs_early(const PathSnapshot& primary, const StreamNeeds& needs) {
+  return needs.expects_queue && primary.kind != PathKind::kLocal;
+}
+
 std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
                                        const Tuning& tuning) {
   // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
@@ -458,7 +464,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
       ((is_scarce(primary) && needs.has_met_queue) ||
        (primary.is_congested && primary.has_full_link)) &&
       (primary.level < 0 || kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay);
-  if (!has_queue) {
+  if (!has_queue && !packs_early(primary, needs)) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
     // A report may be of a faster link of the listener, which its relay serves only at times.
@@ -530,6 +536,7 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2 || min_size > header_size)
     count = primary.level >= 1 ? 1 : 2;
+  if (packs_early(primary, needs)) count = kMaxFramesPerPacket;
   // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
   if (shares_pairs(primary, needs)) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
