@@ -208,6 +208,13 @@ TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
 }
 
+TEST_F(SelectPathsTest, MovingCrewProbesOtherRelaysWithoutCopies) {
+  needs_.expects_queue = true;
+  suspect_primary();
+  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
+  EXPECT_THAT(plan_.probes, testing::Contains(kWifiSecondRelay));
+}
+
 TEST_F(SelectPathsTest, KeepsAWorkingRelayAgainstACheaperOneThatHasNotAnswered) {
   record_answer(kWifiFirstRelay, kNow);
   update_plan();

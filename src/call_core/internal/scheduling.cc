@@ -369,8 +369,9 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
         sends_steady_copy(needs, tuning, has_standby_room && !is_local && !is_protected))
       add_copy(path);
   }
-  // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
-  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
+  // The relay may have failed, alone or with the link. On a full link, a queue is likelier, and so
+  // it is while a crew moves. The probes of the recovery then find another relay.
+  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !needs.expects_queue &&
       (!is_scarce(primary) || primary.queue_delay < kMaxIdleQueueDelay)) {
     add_copy(selection.find_other_relay(primary, primary.link));
     // A standby whose copies are answered would carry every frame twice.
