@@ -479,6 +479,24 @@ TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
 }
 
+TEST_F(ScheduleFrameTest, UndeliverableFramesOfAMovingCrewYieldOnACongestedLink) {
+  add_frame(kNow - 20ms);
+  add_frame(kNow);
+  StreamNeeds needs = kElasticNeeds;
+  needs.expects_queue = needs.is_undeliverable = true;
+  const auto get_action = [&] {
+    return schedule_frame(waiting_, path_, needs, {}, history_, kNow).action;
+  };
+  EXPECT_EQ(get_action(), FramePlan::Action::kSend);
+  path_.is_congested = true;
+  EXPECT_EQ(get_action(), FramePlan::Action::kDropLate);
+  needs.is_emergency = true;
+  EXPECT_EQ(get_action(), FramePlan::Action::kSend);
+  needs.is_emergency = false;
+  history_.send_time = kNow - 60ms;
+  EXPECT_EQ(get_action(), FramePlan::Action::kSend);
+}
+
 TEST_F(ScheduleFrameTest, OmitsFramesThatWaitedTooLongForAPath) {
   for (const Duration age : {80ms, 60ms, 40ms, 20ms}) add_frame(kNow - age);
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);

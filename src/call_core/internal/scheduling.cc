@@ -39,6 +39,8 @@ constexpr int kQueueJitterFactor = 3;
 // One packet in this time, or in the queue's, leaves although it will be late, so that the end of
 // the queue shows.
 constexpr Duration kMinMeasurementInterval = 100ms;
+// Every third frame finds the end of the listener's outage.
+constexpr Duration kMinUndeliverableInterval = 50ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
 // Half of an RTT can be this far from the one-way delay, so a path with less slack may be late.
@@ -557,6 +559,13 @@ Duration predict_min_delay(const PathSnapshot& path) {
 FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const PathSnapshot& primary,
                          const StreamNeeds& needs, const Encoding& encoding,
                          const PacketHistory& history, TimePoint now) {
+  // Many listeners of a moving crew have no link. Their frames yield to those that can arrive.
+  if (needs.is_undeliverable && needs.expects_queue && !needs.is_emergency &&
+      primary.kind == PathKind::kRelayed && primary.is_congested) {
+    if (now - history.send_time < kMinUndeliverableInterval)
+      return {.action = FramePlan::Action::kDropLate};
+    return {.action = FramePlan::Action::kSend, .expired_frame_count = waiting.size() - 1};
+  }
   const PendingFrame& oldest = *waiting.front();
   const PendingFrame& newest = *waiting.back();
   // Between frames, the feedback of one listener of a group must not give it a packet of its own.
