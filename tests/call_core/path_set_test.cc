@@ -195,5 +195,16 @@ TEST(MovingCrewTest, ExpectsAQueueOnlyWithThreePeersAndNoGroupCall) {
   EXPECT_FALSE(links.expects_queue());
 }
 
+TEST(MovingCrewTest, AnswersMayBeLateUntilTheLinkHasSettled) {
+  PathSetDevice device("192.0.2.1:7000");
+  LinkTable& links = get_link_table(device.links);
+  links.set_connection_count(3, device.now);
+  links.get_monitor(kLink).handle_move(/*has_calls=*/true, device.now);
+  links.advance(/*has_calls=*/true, device.now + 1s);
+  EXPECT_GE(links.get_answer_delay(kLink), 60ms);
+  links.advance(/*has_calls=*/true, device.now + 6s);
+  EXPECT_LT(links.get_answer_delay(kLink), 60ms);
+}
+
 }  // namespace
 }  // namespace roamlink::call_core

@@ -54,19 +54,23 @@ auto rank_control_path(const PathSnapshot& path) {
 }
 
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
-/// if it has a backlog and no standby could take the frames.
-Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
+/// if it has a backlog or a moving crew, and no standby could take the frames.
+Duration get_primary_request_interval(const LinkTable& table, LinkId link) {
+  const std::span<const LinkSnapshot> links = table.get_snapshots();
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
   if (own == links.end() || own->is_forwarding) return kPrimaryRequestInterval;
   const bool is_congested = own->uplink.is_congested || own->downlink.is_congested;
   if (!is_congested && !own->downlink.is_settling) return kPrimaryRequestInterval;
-  const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
-    return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
+  const bool expects_queue = table.expects_queue();
+  // A gateway's uplink is then as full as this one.
+  const bool has_standby = std::ranges::any_of(links, [&](const LinkSnapshot& other) {
+    return other.id != link && other.state == LinkState::kUp && other.role == LinkRole::kStandby &&
+           !(expects_queue && is_gateway_link(other.id));
   });
-  return has_standby || !is_congested || own->backlog < kMaxHarmlessBacklog / 2
-             ? 2 * kPrimaryRequestInterval
-             : kMaxRequestInterval;
+  const bool has_backlog = is_congested && own->backlog >= kMaxHarmlessBacklog / 2;
+  return !has_standby && (has_backlog || expects_queue) ? kMaxRequestInterval
+                                                        : 2 * kPrimaryRequestInterval;
 }
 
 }  // namespace
@@ -414,7 +418,7 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
         std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt * 5 / 4) -
         packing_delay / 2;
   } else if (is_primary) {
-    interval = get_primary_request_interval(links_.get_snapshots(), path->link);
+    interval = get_primary_request_interval(links_, path->link);
   }
   return is_request_due(interval, now - path->traffic->request_time);
 }
@@ -573,8 +577,8 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
     if (path.is_relayed()) {
       const TimePoint send_time = path.traffic->flow->get_unanswered_time();
       links_.get_monitor(path.link).record_timeout(send_time);
-      // On a congested link, a queue is the likely cause, which probes would lengthen.
-      if (!metrics_.is_link_congested(path.link))
+      // On a congested link or in a moving crew, probes would lengthen the likely cause, a queue.
+      if (!metrics_.is_link_congested(path.link) && !links_.expects_queue())
         context_.directory.record_flow_timeout(path.link, send_time, now);
     }
     if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out())
@@ -616,8 +620,10 @@ void PathSet::request_leases(TimePoint now) {
   for (const Path& path : table_.get_paths()) {
     if (!path.is_relayed()) continue;
     const auto silent_need = &path == best || path.id == demand_.primary ? kPrimary : kSpare;
-    links_.get_leases().record_need(path.get_relay(), demand_.has_media() ? kActive : silent_need,
-                                    now);
+    // A moving crew sends no copies to the other relays, and a recovery's probes obtain a lease.
+    const bool is_active =
+        demand_.has_media() && (silent_need == kPrimary || !links_.expects_queue());
+    links_.get_leases().record_need(path.get_relay(), is_active ? kActive : silent_need, now);
   }
 }
 
