@@ -182,14 +182,14 @@ TEST(PathSetTest, RenewalOfALanLeaseIsNotRationedByTheBacklogToThePool) {
   EXPECT_EQ(std::ranges::find(checks, path, &DueCheck::path)->priority, Priority::kResponse);
 }
 
-TEST(MovingCrewTest, ExpectsAQueueOnlyWithThreePeersAndNoGroupCall) {
+TEST(MovingCrewTest, ExpectsAQueueOnlyWithFourPeersAndNoGroupCall) {
   PathSetDevice device("192.0.2.1:7000");
   LinkTable& links = get_link_table(device.links);
   links.get_monitor(kLink).handle_move(/*has_calls=*/true, device.now);
   links.advance(/*has_calls=*/true, device.now);
-  links.set_connection_count(2, device.now);
-  EXPECT_FALSE(links.expects_queue());
   links.set_connection_count(3, device.now);
+  EXPECT_FALSE(links.expects_queue());
+  links.set_connection_count(4, device.now);
   EXPECT_TRUE(links.expects_queue());
   links.record_group_call(device.now);
   EXPECT_FALSE(links.expects_queue());
@@ -198,7 +198,7 @@ TEST(MovingCrewTest, ExpectsAQueueOnlyWithThreePeersAndNoGroupCall) {
 TEST(MovingCrewTest, AnswersMayBeLateUntilTheLinkHasSettled) {
   PathSetDevice device("192.0.2.1:7000");
   LinkTable& links = get_link_table(device.links);
-  links.set_connection_count(3, device.now);
+  links.set_connection_count(4, device.now);
   links.get_monitor(kLink).handle_move(/*has_calls=*/true, device.now);
   links.advance(/*has_calls=*/true, device.now + 1s);
   EXPECT_GE(links.get_answer_delay(kLink), 60ms);

@@ -69,9 +69,11 @@ class LinkTable {
     return is_in_crew() && !snapshots_.empty() && snapshots_.front().uplink.is_settling;
   }
   /// Returns whether the device saves bytes before it has measured a queue, because its crew is
-  /// moving. The members of a group call count as peers without being a crew, and share packets.
+  /// moving. That slows a recovery, so it takes one peer more than `is_in_crew`. The members of a
+  /// group call count as peers without being a crew, and share packets.
   [[nodiscard]] bool expects_queue() const {
-    return is_crew_moving() && advance_time_ - group_call_time_ >= kGroupCallMemory;
+    return is_crew_moving() && connection_count_ > kMinCrewPeerCount &&
+           advance_time_ - group_call_time_ >= kGroupCallMemory;
   }
   /// Must be repeated at least as often as a connection's keepalives.
   void record_group_call(TimePoint now) { group_call_time_ = now; }
