@@ -112,6 +112,9 @@ void CallManager::route_event(const SpecificEvent& event) {
   }
   if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent>) {
     routes_.erase(event.call);
+    for (RtpStream& stream : rtp_streams_) {
+      stream.deadlines.erase(event.call);
+    }
     remove_finished_conversations();
   }
   if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent> ||
@@ -154,12 +157,17 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
   }
 }
 
+bool CallManager::RtpStream::has_longer_deadline(Duration deadline) const {
+  return std::ranges::any_of(deadlines, [&](const auto& entry) { return entry.second > deadline; });
+}
+
 bool CallManager::is_ending(const RtpStream& stream) const {
   const auto read_state = [&](EndpointCore& core, TimePoint /*now*/) -> Result<bool> {
-    return core.is_call_ending(stream.call, stream.peer);
+    return std::ranges::all_of(stream.deadlines, [&](const auto& entry) {
+      return core.is_call_ending(entry.first, stream.peer);
+    });
   };
-  const auto conversation = stream.conversation.lock();
-  return conversation && conversation->has_call(stream.call) &&
+  return !stream.conversation.expired() && !stream.deadlines.empty() &&
          EndpointDriver::get_driver(context_.endpoint)
              .get_core()
              .read_core(read_state)
@@ -175,7 +183,8 @@ CallManager::RtpStream* CallManager::select_rtp_stream(const IncomingCallEvent& 
   // takes one deadline, and the new call's frames expire after theirs.
   RtpStream* stream = find_stream([&](const RtpStream& each) {
     return each.conversation.expired() ||
-           (each.peer == call.peer && each.deadline <= call.options.deadline && is_ending(each));
+           (each.peer == call.peer && !each.has_longer_deadline(call.options.deadline) &&
+            is_ending(each));
   });
   if (stream == nullptr) {
     stream = find_stream(
@@ -202,15 +211,18 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
                                 .is_receive_only = options_.allowed_callers.empty()};
     options.media.rtp_port = stream->port;
     stream->port->revoke_streams();
+    stream->deadlines.clear();
     conversation = create_conversation(std::move(options), emit_);
-  } else if (stream->deadline <= call.options.deadline || stream->peer != call.peer ||
+  } else if (!stream->has_longer_deadline(call.options.deadline) || stream->peer != call.peer ||
              stream->is_group || call.is_group || conversation->is_ending()) {
     // Only two calls with the same single peer may share a stream instead of this wait.
     deferred_calls_[call.call].emplace_back(call);
     return;
   }
-  *stream = {stream->port, conversation,          call.call,
-             call.peer,    call.options.deadline, call.is_group};
+  stream->conversation = conversation;
+  stream->peer = call.peer;
+  stream->is_group = call.is_group;
+  stream->deadlines[call.call] = call.options.deadline;
   conversation->add_incoming_call(call);
   const std::string listen = stream->port->get_addresses().listen.to_string();
   const std::string forward = stream->port->get_addresses().forward.to_string();
