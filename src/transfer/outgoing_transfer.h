@@ -172,6 +172,8 @@ class OutgoingTransfer final : public StoredTransfer,
   SyncToken sync_token_;                 ///< Of a submission that awaits a check of its source.
   TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
   TimePoint progress_time_;              ///< Of the latest progress event, or of the attempt.
+  /// Of the whole source, once the latest accepted attempt has read it. Zeros until then.
+  ContentHash source_hash_{};
   Stage stage_ = Stage::kStopped;
   InspectionKind running_inspection_ = InspectionKind::kNone;
   InspectionKind due_inspection_ = InspectionKind::kNone;
