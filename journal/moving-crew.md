@@ -20,7 +20,7 @@ Seeds 1 to 32. Gaps above 300 ms are counted among all 26,514 streams that were 
 | Three frames per packet | 225 | 660 | 0.9776 | Yes |
 | No copies to a second relay on the same link | 162 | 620 | 0.9792 | Yes, on all links |
 | Reports may be 60 ms late | 202 | 1,300 | 0.9784 | Yes |
-| Reports every 160 ms | 237 | 720 | 0.9787 | Yes |
+| Reports every 160 ms | 237 | 720 | 0.9787 | No; see [Cost](#cost) |
 | No optional proofs or family probes | 207 | 660 | 0.9782 | Yes |
 | No lease probes for silent connections | 108 | 540 | 0.9778 | No; see below |
 | The first row, without the reserve of 6 ms | 178 | 600 | 0.9757 | No: 2.3 times the violations |
@@ -57,4 +57,6 @@ or without the rules, and are stuck some 20 s after the faults; they were not tr
 
 ## Cost
 
-For 5 s after a move, the failure of a relay is noticed up to about 140 ms later, and frames wait up to 40 ms longer for their packet. On a congested path, a listener that returns misses a few more frames.
+For 5 s after a move, the failure of a relay is noticed up to 60 ms later and recovered without copies, and frames wait up to 40 ms longer for their packet. On a congested path, a listener that returns misses a few more frames.
+
+With reports every 160 ms as well, the longest gap of `StressTest.CallsSurviveALinkAndARelayThatFailTogether` was 320 ms, against its limit of 300. Without them it is 240, and before these rules it was 160.

@@ -54,23 +54,19 @@ auto rank_control_path(const PathSnapshot& path) {
 }
 
 /// Reports load the downlink of `link`. They are rarer while that settles, and rarer still
-/// if it has a backlog or a moving crew, and no standby could take the frames.
-Duration get_primary_request_interval(const LinkTable& table, LinkId link) {
-  const std::span<const LinkSnapshot> links = table.get_snapshots();
+/// if it has a backlog and no standby could take the frames.
+Duration get_primary_request_interval(std::span<const LinkSnapshot> links, LinkId link) {
   const auto own = std::ranges::find(links, link, &LinkSnapshot::id);
   // A gateway limits its neighbors by these reports.
   if (own == links.end() || own->is_forwarding) return kPrimaryRequestInterval;
   const bool is_congested = own->uplink.is_congested || own->downlink.is_congested;
   if (!is_congested && !own->downlink.is_settling) return kPrimaryRequestInterval;
-  const bool expects_queue = table.expects_queue();
-  // A gateway's uplink is then as full as this one.
-  const bool has_standby = std::ranges::any_of(links, [&](const LinkSnapshot& other) {
-    return other.id != link && other.state == LinkState::kUp && other.role == LinkRole::kStandby &&
-           !(expects_queue && is_gateway_link(other.id));
+  const bool has_standby = std::ranges::any_of(links, [link](const LinkSnapshot& other) {
+    return other.id != link && other.role == LinkRole::kStandby && other.state == LinkState::kUp;
   });
-  const bool has_backlog = is_congested && own->backlog >= kMaxHarmlessBacklog / 2;
-  return !has_standby && (has_backlog || expects_queue) ? kMaxRequestInterval
-                                                        : 2 * kPrimaryRequestInterval;
+  return has_standby || !is_congested || own->backlog < kMaxHarmlessBacklog / 2
+             ? 2 * kPrimaryRequestInterval
+             : kMaxRequestInterval;
 }
 
 }  // namespace
@@ -418,7 +414,7 @@ bool PathSet::needs_report(PathId id, bool is_primary, TimePoint now) const {
         std::min(interval, kUnansweredMediaLimit - kFeedbackLead - path->latest_rtt * 5 / 4) -
         packing_delay / 2;
   } else if (is_primary) {
-    interval = get_primary_request_interval(links_, path->link);
+    interval = get_primary_request_interval(links_.get_snapshots(), path->link);
   }
   return is_request_due(interval, now - path->traffic->request_time);
 }
