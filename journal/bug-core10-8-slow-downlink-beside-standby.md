@@ -17,5 +17,5 @@
 - **Cost:** After a brief queue, voice stays on the gateway until the next proof.
 - **Test:** `LinkMonitorTest.DownlinkQueueOutlastsItsVoiceUntilAProofIsFaster`, `ProofShowsADownlinkQueueThatPrecedesTheFirstVoice` and
   `LinkRankingTest.VoiceDoesNotReturnFromAGatewayIntoAnUnmeasuredQueue`. The lab test passed 6 of 6 runs, each with all frames from one second after the fault.
-- **Open:** The first move to the gateway still loses 7 to 9 frames in that test.
+- **Open:** The first move to the gateway still loses 5 to 9 frames in that test.
 - **Tried:** The same rule against a metered link raised the exempt late frames of seed 1411120, which has hidden clock steps, from 21 to 36.
