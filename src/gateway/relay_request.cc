@@ -29,19 +29,4 @@ std::optional<RelayRequestKind> classify_relay_request(ByteView datagram) {
                                                        : RelayRequestKind::kOther;
 }
 
-bool requests_flow_report(ByteView datagram) {
-  const std::optional<HopRequest> request = decode_hop_request(datagram);
-  if (!request) return false;
-  if (const auto* flow = std::get_if<LongFlowPacket>(&*request))
-    return flow->fields.requests_report;
-  const auto* flow = std::get_if<ShortFlowPacket>(&*request);
-  return flow != nullptr && flow->fields.requests_report;
-}
-
-bool is_relay_answer(ByteView datagram) {
-  if (is_hop_message(datagram)) return true;
-  const std::optional<RelayMessage> message = decode_relay_message(datagram);
-  return message && std::holds_alternative<BindResponse>(*message);
-}
-
 }  // namespace roamlink

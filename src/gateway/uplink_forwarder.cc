@@ -46,7 +46,6 @@ TrafficClass classify_relayed_packet(ByteView packet) {
 UplinkForwarder::UplinkForwarder(const GatewayContext& context, TunnelTable& tunnels)
     : context_(context),
       tunnels_(tunnels),
-      monitor_(context),
       outbound_limiter_(get_forwarding_rate(context.settings)),
       inbound_limiter_(get_forwarding_rate(context.settings)) {}
 
@@ -85,7 +84,6 @@ void UplinkForwarder::set_uplinks(const Uplinks& uplinks, TimePoint now) {
       probation_end_times_[uplink.id] = kNever;
   }
   uplinks_ = uplinks;
-  monitor_.set_uplinks(uplinks);
   for (auto& [id, end_time] : probation_end_times_) {
     if (end_time == kNever && std::ranges::count(uplinks, id, &Uplink::id) > 0)
       end_time = now + kProbationDuration;
@@ -141,11 +139,10 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel, TimePo
     // The client chose an uplink that does not fail with its other route.
     const bool returns_to_choice = now - client.voice_time > kMinVoicePause &&
                                    uplink.offer.kind == client.preferred.kind && !may_flap(uplink);
-    return std::tuple(client.has_voice && monitor_.is_silent(uplink.id), is_slow(uplink),
-                      client.has_voice && may_flap(uplink), has_files && uplink.offer.is_metered,
-                      !returns_to_choice, !keeps_previous || previous->id != uplink.id,
-                      uplink.offer != client.preferred, uplink.is_dependent,
-                      uplink.offer.is_metered);
+    return std::tuple(
+        is_slow(uplink), client.has_voice && may_flap(uplink), has_files && uplink.offer.is_metered,
+        !returns_to_choice, !keeps_previous || previous->id != uplink.id,
+        uplink.offer != client.preferred, uplink.is_dependent, uplink.offer.is_metered);
   });
   client.is_metered_for_voice =
       best.offer.is_metered && std::ranges::any_of(usable, [&](const Uplink& uplink) {
@@ -154,18 +151,7 @@ bool UplinkForwarder::assign_uplink(Client& client, const Tunnel& tunnel, TimePo
   client.uplink = best;
   if (previous && previous->id == best.id && previous->offer == best.offer) return false;
   ++client.generation;
-  client.last_relay.reset();
   return true;
-}
-
-void UplinkForwarder::follow_address_family(Client& client, TimePoint now) {
-  if (!client.has_voice || !client.uplink || !client.last_relay) return;
-  const auto [server, family] = *client.last_relay;
-  const auto address = context_.directory.find_relay_address(client.uplink->id, server);
-  if (!address || address->get_family() == family) return;
-  ++client.generation;
-  client.last_relay.reset();
-  send_status(client, now);
 }
 
 void UplinkForwarder::send_status(const Client& client, TimePoint now) {
@@ -318,11 +304,6 @@ void UplinkForwarder::forward_to_server(const Tunnel& tunnel, const tunnel::Serv
     ++context_.drops.rate_limited_count;
   } else if (kind) {
     if (kind == RelayRequestKind::kBind) watch_bind_request(*client, uplink.id, now);
-    if (client->has_voice &&
-        (kind == RelayRequestKind::kBind || requests_flow_report(carried.datagram)))
-      monitor_.record_request(uplink.id, now);
-    follow_address_family(*client, now);
-    client->last_relay = {carried.server, route->remote.get_family()};
     send_to_relay(*route, traffic_class, {client->channel, carried.datagram});
   } else {
     client->registry_request_times[carried.server] = now;
@@ -364,8 +345,6 @@ void UplinkForwarder::forward_from_relay(const Route& route, const GatewayEnvelo
                                  *server,
                                  /*is_registry=*/false, envelope.datagram};
   if (carried.traffic_class == TrafficClass::kVoice) client->voice_time = now;
-  // A peer's packets still arrive if only the outbound direction has failed.
-  if (is_relay_answer(envelope.datagram)) monitor_.record_answer(route.link);
   if (!is_file_packet(envelope.datagram)) {
     send_to_client(*client, carried, now);
     return;
@@ -382,18 +361,12 @@ void UplinkForwarder::forward_from_relay(const Route& route, const GatewayEnvelo
 }
 
 void UplinkForwarder::advance(TimePoint now) {
-  while (const std::optional<LinkId> uplink = monitor_.poll_silent_uplink(now)) {
-    probation_end_times_[*uplink] = now + kProbationDuration;
-    set_uplinks(Uplinks(uplinks_), now);
-  }
-  for (Client& client : clients_) follow_address_family(client, now);
   outbound_limiter_.advance(now);
   inbound_limiter_.advance(now);
 }
 
 TimePoint UplinkForwarder::get_next_timeout(TimePoint now) const {
-  return std::min({outbound_limiter_.get_next_timeout(now), inbound_limiter_.get_next_timeout(now),
-                   monitor_.get_next_timeout()});
+  return std::min(outbound_limiter_.get_next_timeout(now), inbound_limiter_.get_next_timeout(now));
 }
 
 bool UplinkForwarder::forward_from_registry(const Route& route, ByteView reply, TimePoint now) {

@@ -5,7 +5,6 @@
 
 #include "gateway/forwarding_limiter.h"
 #include "gateway/tunnel_table.h"
-#include "gateway/uplink_monitor.h"
 #include "wire/relay_messages.h"
 
 namespace roamlink {
@@ -54,8 +53,6 @@ class UplinkForwarder {
     bool has_voice = false;
     /// Whether it avoids an unmetered uplink only because that is too slow for voice.
     bool is_metered_for_voice = false;
-    /// The relay of its last datagram on `uplink`, and the family in which that was sent.
-    std::optional<std::pair<ServerId, AddressFamily>> last_relay;
     std::map<ServerId, TimePoint> registry_request_times;
 
     [[nodiscard]] bool is_spare() const { return purpose == tunnel::UplinkPurpose::kSpare; }
@@ -71,8 +68,6 @@ class UplinkForwarder {
   /// Returns whether the client's status changed.
   bool assign_uplink(Client& client, const Tunnel& tunnel, TimePoint now);
   void send_status(const Client& client, TimePoint now);
-  /// Makes the client bind again if its uplink has changed the address family.
-  void follow_address_family(Client& client, TimePoint now);
   void protect_own_voice(LinkId uplink, TimePoint now);
   /// An idle gateway would otherwise notice a slower or failed uplink only at its next bursts.
   void measure_uplinks(const Tunnel& tunnel, TimePoint now);
@@ -84,7 +79,6 @@ class UplinkForwarder {
   const GatewayContext& context_;
   TunnelTable& tunnels_;
   Uplinks uplinks_;
-  UplinkMonitor monitor_;
   /// Of the uplinks that have failed. `kNever` until one returns.
   std::map<LinkId, TimePoint> probation_end_times_;
   std::vector<Client> clients_;

@@ -258,21 +258,6 @@ TEST(GatewayTest, FileDoesNotMoveACallOntoAFlappingUplink) {
   EXPECT_LE(measure_gap(2, faults, {15s, 44s}), kMaxGap);
 }
 
-TEST(GatewayTest, IdleGatewayMovesACallOffAnUplinkThatFailsSilently) {
-  for (const std::string direction : {"both", "uplink", "downlink"}) {
-    for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-      const std::string failure =
-          fmt::format("indexes=[1], links=['wifi'], start_s=[30, 30.3], direction='{}'", direction);
-      const TestRun run(make_mesh_only_overrides(2, {make_fault("a", "link_failure", failure),
-                                                     "calls.pair.enabled=true", "duration_s=40"}),
-                        seed);
-      const Duration gap = find_longest_gap(run, kAfterFault);
-      EXPECT_GT(gap, 0ms) << direction << ", seed " << seed;
-      EXPECT_LE(gap, kMaxGap) << direction << ", seed " << seed;
-    }
-  }
-}
-
 TEST(GatewayTest, MovesItsClientOffAnUplinkThatBecomesSlow) {
   const Overrides faults = {
       make_fault("a", "link_change", "links=['wifi'], profile='satellite', start_s=10")};
