@@ -60,3 +60,24 @@ or without the rules, and are stuck some 20 s after the faults; they were not tr
 For 5 s after a move, the failure of a relay is noticed up to 60 ms later and recovered without copies, and frames wait up to 40 ms longer for their packet. On a congested path, a listener that returns misses a few more frames.
 
 With reports every 160 ms as well, the longest gap of `StressTest.CallsSurviveALinkAndARelayThatFailTogether` was 320 ms, against its limit of 300. Without them it is 240, and before these rules it was 160.
+
+## Result
+
+Commit acb99c6a, which still had the reports every 160 ms, on seeds that were not tuned on. **The final rules were not measured at these sizes.**
+
+| Case | Before | With the rules | Target |
+|---|---|---|---|
+| Full scale, seed 880101: gap p90, p99 and last (ms) | 80, 720, 5,660 | 60, 280, 880 | A p99 of 60 and none above 300, missed |
+| Its on-time ratio; refused talkspurts | 0.9833; 79 | 0.9859; 0 | 0.988, missed |
+| Its `slow_resume`; `call_stuck` | 375; 1 | 179; 34 | 0, missed |
+| Its reattachment while talking, p99 (ms) | 257 | 283 | 200, missed |
+| Seeds 880102 and 880103: gap p99; last; on time; `call_stuck` | Not run | 160 and 260; 1,660; 0.986; 0 and 11 | Missed |
+| `peak_elastic`, scale 0.05, seeds 880201 to 880203 pooled: gap p99; on time | 100; 0.9882 | 140; 0.9874 | 60; 0.988, missed |
+| `peak_half_capacity`, the same | 3,700; 0.892 | 3,160; 0.911 | 160; 0.98, missed |
+| `peak_overload`, scale 0.025: on time; emergency calls | 0.420; 0.54 | 0.419; 0.53 | 0.72; 0.97, missed |
+
+`peak_elastic` is a little worse, and **`call_stuck` rose**: the listed streams lose 15 to 40% of their frames after 39 s, when the rules have ended. That was not traced.
+Presumably a link that had no queue keeps its ceiling, so all its speakers return to single frames and fill it then.
+
+What stands in the way: in seed 880101, 438 of the 535 ms of the slowest 1%'s mean gap are still shared queues. Beyond the p90, about 50 ms of the mean gap
+are frames sent over the failed link, which only an earlier detection or a copy saves.
