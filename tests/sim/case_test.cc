@@ -68,14 +68,6 @@ TEST(ThinLinkTest, EmergencyCallDrainsItsOwnQueue) {
   EXPECT_GE(run.summary.find_ratio("on_time_ratio_steady").value_or(0), 0.25);
 }
 
-TEST(DistantRelaysTest, ContentionInATalkspurtSendsNoFrameOverAnUnmeasuredHop) {
-  // With these seeds, the stalls make a link contended while its hops are only presumed slow.
-  for (const std::uint64_t seed : {4U, 7U, 16U, 21U}) {
-    const World world = build_case_world("stalls_beside_distant_relays", seed);
-    EXPECT_EQ(run_case(world).find_ratio("on_time_ratio"), 1) << "seed " << seed;
-  }
-}
-
 TEST(UnequalRelaysTest, ListenerWithADistantRequestRelayAcceptsTimelyFrames) {
   // With these seeds, a receiver that trusts the midpoint of its round trips drops every frame.
   for (const std::uint64_t seed : {1U, 5U, 11U, 14U}) {

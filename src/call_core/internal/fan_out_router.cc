@@ -97,16 +97,12 @@ bool FanOutRouter::is_hop_in_doubt(FanOutRoute route, const PathSnapshot& path, 
          (now - echo_time > kRouteMemory && (has_partition || !path.is_contended));
 }
 
-bool FanOutRouter::is_hop_slow(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
-                               TimePoint now) const {
+bool FanOutRouter::is_hop_slow(FanOutRoute route, const PathSnapshot& path,
+                               const Needs& needs) const {
   if (is_link_thin()) return false;
   const auto entry = routes_.find(route);
   // A request per relay may cause a queue on a contended link, so it needs more than a guess.
-  // Within a talkspurt, only a probe ends that guess: frames would be late for a round trip.
-  const bool has_evidence =
-      entry != routes_.end() &&
-      (entry->second.min_rtt.value || now - entry->second.slow_time < kMaxRequestInterval);
-  if (path.is_contended && !has_evidence) return false;
+  if (path.is_contended && (entry == routes_.end() || !entry->second.min_rtt.value)) return false;
   const Duration hop_delay =
       (get_base_rtt(route) - links_.get_base_rtt(link_, route.listener_relay)) / 2;
   return hop_delay > kMaxSiteDelay && path.base_delay + hop_delay + kDelayReserve > needs.deadline;
@@ -123,11 +119,7 @@ ServerId FanOutRouter::select_first_relay(const PathSnapshot& path, const Needs&
     routes_[route].doubt_time = now;
     return listener_relay;
   }
-  if (!is_hop_slow(route, path, needs, now)) return route.first_relay;
-  RouteState& state = routes_[route];
-  state.slow_time = now;
-  if (path.is_contended && !state.min_rtt.value) state.doubt_time = now;
-  return listener_relay;
+  return is_hop_slow(route, path, needs) ? listener_relay : route.first_relay;
 }
 
 Duration FanOutRouter::get_base_rtt(FanOutRoute route) const {

@@ -78,7 +78,6 @@ class FanOutRouter final : public FlowObserver {
     TimePoint echo_time = kDistantPast;     ///< The send time of the newest answered packet.
     TimePoint timeout_time = kDistantPast;  ///< Of the last timeout that no report has followed.
     TimePoint doubt_time = kDistantPast;    ///< When it last timed out, or was avoided as in doubt.
-    TimePoint slow_time = kDistantPast;     ///< When it was last avoided as too slow.
     TimePoint probe_time = kDistantPast;
     std::optional<RelayFlow> probe_flow;
   };
@@ -101,8 +100,8 @@ class FanOutRouter final : public FlowObserver {
   [[nodiscard]] bool is_probe_overdue(ServerId relay, TimePoint now) const;
   [[nodiscard]] bool is_hop_in_doubt(FanOutRoute route, const PathSnapshot& path,
                                      const Needs& needs, TimePoint now) const;
-  [[nodiscard]] bool is_hop_slow(FanOutRoute route, const PathSnapshot& path, const Needs& needs,
-                                 TimePoint now) const;
+  [[nodiscard]] bool is_hop_slow(FanOutRoute route, const PathSnapshot& path,
+                                 const Needs& needs) const;
 
   const CoreContext& context_;
   LinkTable& links_;
