@@ -9,3 +9,4 @@
   and the lab test passed 24 of 24 runs. In the seed gate, `unexplained_loss` fell from 12 to 10 in `groups`, but rose from 32 to 33 in `hidden_clock_steps`.
   The two new seeds, 4000044 and 4000135, had better on-time ratios, and their losses are not analyzed.
 - **State:** Open. The test is unchanged, and marked as expected to fail.
+- **Kept:** The fix is commit 67013e70, followed by its revert.
