@@ -6,5 +6,5 @@
 - **Fix:** None yet. In one attempt, the gateway timed its clients' requests for flow reports and their bind requests. 50 ms after an answer
   was due, it sent its proofs on all uplinks, and moved the clients with voice if only another uplink answered. The gaps were 100 to 200 ms in
   virtual time (18 runs) and 160 to 180 ms in the lab (6 runs). It was left out because two rows of the seed gate rose above their limit by one:
-  `unexplained_loss` of basic seed 3972, and `call_stuck` of seed 3000100 with hidden clock steps. Neither was traced.
+  `unexplained_loss` of basic seed 3972, and `call_stuck` of seed 3000100 with hidden clock steps. Neither was traced. The attempt is commit b8134682, which 6a8edc22 reverts.
 - **Test:** tests/known_issues/test_gateway_uplink_failover.py, which is expected to fail.

@@ -63,7 +63,7 @@ With reports every 160 ms as well, the longest gap of `StressTest.CallsSurviveAL
 
 ## Result
 
-Commit acb99c6a, which still had the reports every 160 ms, on seeds that were not tuned on. **The final rules were not measured at these sizes.**
+Commit acb99c6a, which still had the reports every 160 ms, on seeds that were not tuned on.
 
 | Case | Before | With the rules | Target |
 |---|---|---|---|
@@ -78,6 +78,9 @@ Commit acb99c6a, which still had the reports every 160 ms, on seeds that were no
 
 `peak_elastic` is a little worse, and **`call_stuck` rose**: the listed streams lose 15 to 40% of their frames after 39 s, when the rules have ended. That was not traced.
 Presumably a link that had no queue keeps its ceiling, so all its speakers return to single frames and fill it then.
+
+The final rules (commit 6a8edc22, seeds 880301 to 880303) have a gap p99 of 120 to 220 ms, and `call_stuck` is 1 to 2 again; at half the capacity it is 1 to 20, against 1 to 2 without the rules.
+`peak_elastic` has 0.9875 on time against 0.9883, so it now misses that target. Those comparisons are between different seeds.
 
 What stands in the way: in seed 880101, 438 of the 535 ms of the slowest 1%'s mean gap are still shared queues. Beyond the p90, about 50 ms of the mean gap
 are frames sent over the failed link, which only an earlier detection or a copy saves.

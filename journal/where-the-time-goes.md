@@ -47,3 +47,32 @@ is at 0.91 of its capacity in the median, 0.98 at the p90 and 1.07 at most, so a
 The five longest gaps are mostly refusals, which follow a queue that has lasted 0.8 s.
 
 So the phones have to send fewer bytes in the seconds in which their crews move, before a queue can be measured.
+
+## After the rules for a moving crew
+
+Commit 6a8edc22, full scale, simulated, on the seeds 880301 to 880303, which were not tuned on. The table is that of the worst seed, 880303; the others had a gap p99 of 120 and 160 ms. 0.9858 to 0.9865 of all frames were on time.
+
+| Phase | Samples | p50 | p90 | p99 | Last | Limit; target for the p99 |
+|---|---|---|---|---|---|---|
+| **Gap of a stream that talks through its link's failure** | 2,683 | 20 | 60 | 220 | 1,040 | 40; 60, missed |
+| Its impaired span | 2,683 | 20 | 140 | 840 | 2,360 | 300, missed |
+| From the gap's first frame to the delivery that ends it | 8,511 | 84 | 122 | 282 | 1,130 | |
+| Reattachment while talking | 7,846 | 123 | 171 | 273 | 1,112 | 200, missed |
+| Registration of a new address | 11,952 | 76 | 111 | 200 | 381 | 300, met |
+| A second path has a lease | 27,148 | 0 | 102 | 111 | 209 | |
+| Setup of a new call | 4,897 | 249 | 314 | 551 | 1,701 | 420, missed |
+| Longest stall of a file | 1,343 | 480 | 2,955 | 3,623 | 5,248 | |
+
+Up to the p90, streams still wait for the network: the frame that ends a gap takes 51.0 ms of propagation, 0.8 ms in shared queues, and 24.2 ms of packing, jitter, relaying and CPU. The CPU figures are unchanged.
+
+| Cause of the mean gap in the slowest 1% (ms) | 880301 | 880302 | 880303 |
+|---|---|---|---|
+| The queue of a shared downlink | 0 | 124.4 | 157.0 |
+| The queue of a shared uplink | 20.0 | 58.5 | 111.9 |
+| Delayed, although the computed queue was short | 34.8 | 32.6 | 96.3 |
+| The killed server | 66.7 | 23.7 | 32.6 |
+| Sent over the failed link | 71.1 | 54.1 | 12.6 |
+| Dropped by a phone or held by a relay; random loss | 36.3 | 8.2 | 18.5 |
+
+**What stands in the way.** Where a shared link is offered more than its capacity for a second (1.02 and 1.03 in the last two seeds), its queue makes the tail. Seed 880301 has no such link, and still a p99 of 120 ms:
+the detection of the failed link and of the killed server. So the goal needs both fewer bytes and a faster detection. The run was not repeated on real sockets.
