@@ -4,7 +4,7 @@ The checks were written for 32 cores, and must now finish within 90 minutes on 8
 
 | Cost | Measurement | Change |
 |---|---|---|
-| The Python tests had three cores each, so 8 cores gave three workers | They wait for 5,700 s in all, and the known issues for 2,400 s. A lab test uses 0.18 cores on average | One worker per core: 15 and 6 minutes |
+| The Python tests had three cores each, so 8 cores gave three workers | They wait for 5,600 s in all, and the known issues for 2,400 s. A lab test uses 0.18 cores on average | One worker per core: 15 and 6 minutes |
 | clang-tidy 19 matches every declaration of the system headers | Three files took 5.7, 12 and 45 s; with version 22 they take 1.7, 4.7 and 6.7 s | Debian's version 22, with the same checks: about 40 CPU minutes for all files |
 | The slowest test under AddressSanitizer | 382 s beside other load, of CTest's 600 | That preset ends a hanging test after 1,200 s |
 
