@@ -14,7 +14,7 @@ constexpr std::chrono::sys_days kClockGenerationOrigin{std::chrono::year{2025} /
 /// Returns 0 for a time before `kClockGenerationOrigin`.
 std::uint64_t compute_clock_generation(std::uint64_t unix_time_ms) {
   constexpr std::uint64_t kOriginMs = kClockGenerationOrigin.time_since_epoch() / 1ms;
-  return std::min(
+  return std::min<std::uint64_t>(
       (std::max(unix_time_ms, kOriginMs) - kOriginMs) / (kClockGenerationInterval / 1ms),
       kMaxClockGeneration);
 }
