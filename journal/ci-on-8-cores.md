@@ -13,7 +13,7 @@ A whole cold run was not timed.
 
 ## Intermittent tests
 
-One passing run says little: tests that fail in a third of their runs passed the first. Repeats and a full run found five, all losses of frames in the product.
+One passing run says little: tests that fail in a third of their runs passed the first. Repeats and full runs found six.
 
 | Test | Failures | Bug |
 |---|---|---|
@@ -22,6 +22,7 @@ One passing run says little: tests that fail in a third of their runs passed the
 | `test_first_second_is_delivered_through_distant_relays` | 5 of 32 | switch-10, open |
 | `test_no_frame_is_lost_after_the_failover[45]` | 1 of 19 | fix32-4, open |
 | `test_relay_crash_costs_at_most_300_ms` | 2 of 42 | switch-11, open |
+| `test_map_is_downloaded_over_a_lossy_link` | 1 of 2 full runs that finished with the larger map | fix33-5, open |
 
 The other real-time tests have run too few times to exclude rates of several percent.
 

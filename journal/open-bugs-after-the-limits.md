@@ -7,7 +7,7 @@ This continues [open-bugs-after-the-switch.md](open-bugs-after-the-switch.md). T
 | Fixed | limit-12, ops4-9, the rest of ops9-2, ops11-1, -2, -5, core11-2, clients11-1, fix33-1 | clients10-4, store9-8, -20, -21, ops11-3, core11-3, clients11-2 to -5, playout-2, fix33-3, switch-9, the rest of core10-8 |
 | Narrowed | limit-16, -23, -24, -25, ops11-4 | clients11-6, known-5 ([moving-crew.md](moving-crew.md)) |
 | Tried and not fixed | known-11, limit-13; registry-1 and ops7-4a on paper only | switch-10, core11-1, core11-4 |
-| Not reached | clock-1, clock-2, peak-7, core11-5, core11-6, the rests of calls9-8 and core10-2 | switch-11, fix33-2, fix33-4, and the other rows of the README |
+| Not reached | clock-1, clock-2, peak-7, core11-5, core11-6, the rests of calls9-8 and core10-2 | switch-11, fix33-2, fix33-4, fix33-5, and the other rows of the README |
 
 ## Finished fixes that the seed gate rejects
 
