@@ -13,19 +13,3 @@
   `TwoReceiversNeverTakeOneNameWithoutRenameFlagsAndLinks`.
 - **Cost:** None.
 - **In 0.4.0:** A limit; see [receive-directory.md](receive-directory.md).
-
-## A failed attempt: the placeholder
-
-A Python model of both deliveries ran on exFAT through FUSE, 1,000 times for each cell. The other program started within 0.3 ms of the delivery.
-
-| Delivery | A program that creates the name with `O_EXCL` | A consumer that polls, reads and deletes the name |
-|---|---|---|
-| Check, then rename (the product) | 142 of its files lost | No loss |
-| Placeholder, then rename | No loss | 776 empty files read, 712 received files lost |
-
-The placeholder trades the loss of a file that must get the same name in the same instant for the loss of delivered files in plain use.
-
-No other sequence works. The file system has three operations that create a name. `rename` replaces. `open` and `mkdir` are exclusive, but
-create an empty file or a directory, which a reader sees before the content. So an exclusive name and an atomic content exclude each other.
-Names that no other program would choose avoid the race, but would rename every received file there, which breaks the programs that read them.
-The expected failure is `tests/known_issues/test_files_rename_replaces_new_file.py`.

@@ -11,8 +11,5 @@
   - Publishing again after any home's restart. Lookups are wrong until the next keepalive, and for good if the phone is off.
   - Ordering records by serial first. It changes every comparison of the merge, and covers only replacements.
 - **Cost:** One small file write at each start, and up to 5 bytes more for a version. Servers accept any version up to about 2^53, instead of 10^12 above the stored one.
-- **Second fix:** A new state directory on a phone whose clock was behind that of the previous first start still lost. The reply to the read of the version now has the
-  server's clock, and the device uses it instead of its own, still only when continuity is in doubt. The higher of both clocks would fail after a predecessor whose clock was ahead.
-  The simulator gives neither phones nor registries a wall clock.
-- **Assumes:** Servers' clocks differ by less than the time between two first starts of one name.
+- **Remains:** A new state directory on a phone whose clock is behind that of the previous first start. The simulator gives its phones no wall clock.
 - **Test:** `RedeploymentTest`.

@@ -9,9 +9,4 @@
 - **Why that remains:** The server and the device then have exactly the state of a pool that never grew, and hear from nobody who
   knows more. Any rule that refuses there also stops a pool of one server after its documented redeployment. A marker of the first
   start would be restored with a copy of the directory, and an expiring map would stop a fleet whose operator is absent.
-- **Second attempt, on paper:** Three ways to say "stale" or "unknown" instead.
-  - The server stores the inode of its database, and distrusts a copy. That misses a snapshot and the old disk itself, and an owner can still write to this server and then update elsewhere.
-  - A phone with a newer map gives it to the server. That helps only if such a phone reaches it, and `is_unreplicated` already protects that phone.
-  - A single server labels every record stale. It has no true `age_ms` to give, and could never say "not found", on which `unknown_peer` depends.
-- **Expected failure:** `tests/known_issues/test_lookup_after_lost_state.py`.
 - **Later:** A phone no longer reports such an answer as "never registered"; the rest is a documented limit; see [revocation-by-name.md](revocation-by-name.md).

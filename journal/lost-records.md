@@ -19,11 +19,6 @@ changed their failing checks, four for the worse. A device with sessions now wai
 
 The test passes 30 s after the restart. Until a phone's next keepalive, no server can know that it exists.
 
-A second attempt, on paper, looked for a way to answer "unknown" meanwhile. An erased pool has exactly the state of a new one, and a restored pool that of one
-after a power loss. Both of those must answer. Refusing "not found" for one keepalive interval after a start with empty disks would delay `unknown_peer` in
-every new pool, and a phone that is off would still be "never registered" afterwards. The 20 s could go if a phone learned that the data was lost, but the only sign in today's
-packets is a missing proof request, which is also what a lost datagram looks like. The expected failure is in `tests/known_issues/test_lookup_after_lost_state.py`.
-
 ## `doctor` (ops7-4b)
 
 A crash of the probed relay counted as 37% loss of the link. Detecting the change of relay would miss a short pause, and a crash in the

@@ -41,7 +41,6 @@ servers still answer its lookups; the released software stops when it has downlo
 replacement phone, and into the derivation of its pool keys. That was not built. Deriving the keys from the time in the server's own map needs no new
 field, but a server that lags by one map could then not authenticate the replacement. Storing the certificate at the handshake would reach one
 server, and a quorum there would make relaying depend on a quorum.
-Later, [limit-25](bug-limit-25-unknown-serial.md) closed lookups and bindings.
 
 ## What a second tester found
 
@@ -85,7 +84,6 @@ so a later rebuild has the higher epoch whatever the earlier pool did. The epoch
   more. The directory now reports a collision as soon as it has both certificates.
 - **A key whose tombstone was never stored (ops4-9).** Only the lost directory had it. The map has the name, so importing the same roster again no longer
   certifies the key. Putting keys into the map would add 8 to 32 bytes per revocation, against an operator who enters a lost phone's key under another name.
-  [4 bytes turned out to be enough](bug-ops4-9-revoked-key-digest.md).
 
 ## The larger map on a lossy link
 

@@ -42,7 +42,7 @@ Short contacts were suspected of restarting the timeout forever. They do not: co
 ## Limit
 
 No timeout separates a late pool from an absent one, and files must flow without a pool. A pool that is later than the timeout
-therefore still loses the race, as does one at an RTT of 2.6 s that a starting phone has not yet measured. So did one whose conflicting map had no higher epoch, until [limit-23](bug-limit-23-conflicting-map.md).
+therefore still loses the race, as does one at an RTT of 2.6 s that a starting phone has not yet measured. So does one whose conflicting map has no higher epoch.
 
 ## Requests that displace each other
 

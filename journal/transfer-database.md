@@ -54,7 +54,7 @@ some, because its last pass for incoming calls took them too.
 | Repeat once, then whenever the inode or the status change time differs | Chosen. No program can set that time. |
 
 The limit is a write to an already dirty page of a memory mapping, after the second read and before a third submission. Nothing but
-another read reveals it. That was a wrong guess; see [limit-12](bug-limit-12-mapped-write-during-comparison.md).
+another read reveals it.
 
 ## What an independent test found
 

@@ -112,9 +112,6 @@ void CallManager::route_event(const SpecificEvent& event) {
   }
   if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent>) {
     routes_.erase(event.call);
-    for (RtpStream& stream : rtp_streams_) {
-      stream.deadlines.erase(event.call);
-    }
     remove_finished_conversations();
   }
   if constexpr (std::is_same_v<SpecificEvent, CallClosedEvent> ||
@@ -157,45 +154,30 @@ void CallManager::answer_call(const IncomingCallEvent& call) {
   }
 }
 
-bool CallManager::RtpStream::has_longer_deadline(Duration deadline) const {
-  return std::ranges::any_of(deadlines, [&](const auto& entry) { return entry.second > deadline; });
-}
-
 bool CallManager::is_ending(const RtpStream& stream) const {
   const auto read_state = [&](EndpointCore& core, TimePoint /*now*/) -> Result<bool> {
-    return std::ranges::all_of(stream.deadlines, [&](const auto& entry) {
-      return core.is_call_ending(entry.first, stream.peer);
-    });
+    return core.is_call_ending(stream.call, stream.peer);
   };
-  return !stream.conversation.expired() && !stream.deadlines.empty() &&
+  const auto conversation = stream.conversation.lock();
+  return conversation && conversation->has_call(stream.call) &&
          EndpointDriver::get_driver(context_.endpoint)
              .get_core()
              .read_core(read_state)
              .value_or(false);
 }
 
-CallManager::RtpStream* CallManager::select_rtp_stream(const IncomingCallEvent& call) {
-  const auto find_stream = [&](const auto& predicate) {
-    const auto stream = std::ranges::find_if(rtp_streams_, predicate);
-    return stream != rtp_streams_.end() ? &*stream : nullptr;
-  };
-  // A call can overtake the end of its peer's previous one, whose stream it should take. That end
-  // takes one deadline, and the new call's frames expire after theirs.
-  RtpStream* stream = find_stream([&](const RtpStream& each) {
-    return each.conversation.expired() ||
-           (each.peer == call.peer && !each.has_longer_deadline(call.options.deadline) &&
-            is_ending(each));
-  });
-  if (stream == nullptr) {
-    stream = find_stream(
-        [&](const RtpStream& each) { return each.peer == call.peer && is_ending(each); });
-  }
-  return stream != nullptr ? stream : find_stream(std::bind_front(&CallManager::is_ending, this));
-}
-
 void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
-  RtpStream* const stream = select_rtp_stream(call);
-  if (stream == nullptr) {
+  // A call can overtake the end of its peer's previous one, whose stream it should take.
+  const auto stream = std::ranges::find_if(rtp_streams_, [&](const RtpStream& each) {
+    return each.conversation.expired() || (each.peer == call.peer && is_ending(each));
+  });
+  if (stream == rtp_streams_.end()
+          ? std::ranges::any_of(rtp_streams_, std::bind_front(&CallManager::is_ending, this))
+          : !stream->conversation.expired()) {
+    deferred_calls_[call.call].emplace_back(call);
+    return;
+  }
+  if (stream == rtp_streams_.end()) {
     emit_(make_warning_event(
         fmt::format("declined a call from {}: every stream of --rtp-bridge has a call; raise "
                     "--rtp-streams, which is {}",
@@ -205,24 +187,12 @@ void CallManager::answer_rtp_call(const IncomingCallEvent& call) {
                : context_.endpoint.get_call(call.call).decline());
     return;
   }
-  std::shared_ptr<Conversation> conversation = stream->conversation.lock();
-  if (!conversation) {
-    ConversationOptions options{.media = options_.answer_media,
-                                .is_receive_only = options_.allowed_callers.empty()};
-    options.media.rtp_port = stream->port;
-    stream->port->revoke_streams();
-    stream->deadlines.clear();
-    conversation = create_conversation(std::move(options), emit_);
-  } else if (!stream->has_longer_deadline(call.options.deadline) || stream->peer != call.peer ||
-             stream->is_group || call.is_group || conversation->is_ending()) {
-    // Only two calls with the same single peer may share a stream instead of this wait.
-    deferred_calls_[call.call].emplace_back(call);
-    return;
-  }
-  stream->conversation = conversation;
-  stream->peer = call.peer;
-  stream->is_group = call.is_group;
-  stream->deadlines[call.call] = call.options.deadline;
+  ConversationOptions options{.media = options_.answer_media,
+                              .is_receive_only = options_.allowed_callers.empty()};
+  options.media.rtp_port = stream->port;
+  stream->port->revoke_streams();
+  const auto conversation = create_conversation(std::move(options), emit_);
+  *stream = {stream->port, conversation, call.call, call.peer};
   conversation->add_incoming_call(call);
   const std::string listen = stream->port->get_addresses().listen.to_string();
   const std::string forward = stream->port->get_addresses().forward.to_string();

@@ -41,13 +41,8 @@ class CallManager {
   struct RtpStream {
     std::shared_ptr<RtpPort> port;
     std::weak_ptr<Conversation> conversation;  ///< Expired while the stream is free.
+    CallId call{};
     std::string peer;
-    bool is_group = false;
-    /// The deadline of each call that shares the stream and has not closed.
-    std::map<CallId, Duration> deadlines;
-
-    /// Returns whether a call of the stream has a deadline above `deadline`.
-    [[nodiscard]] bool has_longer_deadline(Duration deadline) const;
   };
 
   template <typename SpecificEvent>
@@ -57,9 +52,7 @@ class CallManager {
   void answer_call(const IncomingCallEvent& call);
   /// Gives the call the first free stream of the RTP bridge, defers it, or declines it.
   void answer_rtp_call(const IncomingCallEvent& call);
-  /// Returns the stream that `call` should take, which may have an ending call, or null.
-  [[nodiscard]] RtpStream* select_rtp_stream(const IncomingCallEvent& call);
-  /// Returns whether `stream` has calls, and all of them are about to end.
+  /// Returns whether `stream` has a call that is about to end.
   [[nodiscard]] bool is_ending(const RtpStream& stream) const;
   /// Returns null if the call must be declined.
   [[nodiscard]] std::shared_ptr<Conversation> select_conversation(const IncomingCallEvent& call);

@@ -104,9 +104,6 @@ Result<void> ClientHandler::send_file(const Json& request) {
   }
   const SourceVersion version{get_integer<std::uint64_t>(request, "size_bytes"),
                               get_integer<std::uint64_t>(request, "modification_time_ns")};
-  if (request.value("has_omissions", false)) {
-    sends_.handle_failure();
-  }
   return sends_.send_file(request.at("peer"), request.at("path"), request.at("name"), version)
       .map([this](TransferId id) { send_reply(to_string(id)); });
 }

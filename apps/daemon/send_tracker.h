@@ -17,8 +17,8 @@ class SendTracker {
 
   [[nodiscard]] Result<TransferId> send_file(const std::string& peer, const std::string& path,
                                              const std::string& name, SourceVersion version);
-  /// Records that one of the files has failed or was omitted. The repeated command must then skip
-  /// the others, however late it runs.
+  /// Records that one of the transfers has failed. The repeated command must then skip the others,
+  /// however late it runs.
   void handle_failure();
   /// Records that all of the transfers have completed.
   void confirm_transfers();

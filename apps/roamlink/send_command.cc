@@ -80,8 +80,7 @@ class SendOperation {
                                     {"path", source.path},
                                     {"name", source.name},
                                     {"size_bytes", source.size_bytes},
-                                    {"modification_time_ns", source.modification_time_ns},
-                                    {"has_omissions", omission_count_ > 0}});
+                                    {"modification_time_ns", source.modification_time_ns}});
       if (!id) {
         return make_submission_error(id.error(), sources.size());
       }

@@ -27,17 +27,6 @@ constexpr std::string_view kOtherSsrcCause =
 constexpr std::string_view kFullQueueCause =
     "3 s of audio are already queued; send in real time, as with ffmpeg's -re";
 
-/// Comfort noise is a level below 128 and a few coefficients, and most of it parses as Opus. Opus
-/// has so low a bitrate only in silence.
-bool may_be_comfort_noise(const OpusRtpPacket& packet) {
-  constexpr std::uint8_t kMaxLevel = 127;
-  constexpr std::size_t kMaxSize = 33;
-  constexpr std::size_t kMinSpeechBitrate = 5000;
-  const std::size_t size = packet.payload.size();
-  return packet.payload.front() <= kMaxLevel && size <= kMaxSize &&
-         8 * size * kSampleRate < kMinSpeechBitrate * packet.sample_count;
-}
-
 }  // namespace
 
 std::optional<std::string_view> RtpReceiver::add_datagram(ByteView datagram,
@@ -98,9 +87,6 @@ std::optional<std::string_view> RtpReceiver::add_packet(SourceId id, OpusRtpPack
   }
   if (!is_current) {
     RtpSource& source = sources_.at(id);
-    if (id.payload_type != payload_type_ && !source.is_proven() && may_be_comfort_noise(packet)) {
-      return std::nullopt;
-    }
     const std::size_t dropped_count = source.hold_packet(std::move(packet));
     if (id.payload_type == payload_type_ && buffer_.is_idle() && !source.has_malformed_packet() &&
         may_take_over(source, now)) {

@@ -50,15 +50,6 @@ roamlink_status roamlink_remove_audio_call(roamlink_audio_session* session, uint
  * `sample_count` is 0. */
 roamlink_status roamlink_write_samples(roamlink_audio_session* session, const int16_t* samples,
                                        size_t sample_count);
-/* The steps of roamlink_write_samples, for a binding that must be able to interrupt it. The first
- * sends live samples and sets `recording` to 0, or queues a copy of a recording and sets its id.
- * The second sends for up to 200 ms; repeat it at once until `is_finished`, or discard the rest
- * with the third. An unknown id counts as finished. */
-roamlink_status roamlink_submit_samples(roamlink_audio_session* session, const int16_t* samples,
-                                        size_t sample_count, uint64_t* recording);
-roamlink_status roamlink_send_recording(roamlink_audio_session* session, uint64_t recording,
-                                        bool* is_finished);
-roamlink_status roamlink_cancel_recording(roamlink_audio_session* session, uint64_t recording);
 /* Sends the remaining samples and marks the end of the talkspurt. Blocks for up to 40 ms. */
 roamlink_status roamlink_end_talkspurt(roamlink_audio_session* session);
 /* Fills `samples` with the mix of all speakers, or with silence. Never waits: call it at the pace

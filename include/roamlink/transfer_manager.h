@@ -32,8 +32,6 @@ struct DeliveredFile {
   TransferId id{};
   /// Returns whether the source still has the delivered bytes. Blocks, and may run on any thread.
   std::function<bool(FileSystem&)> verify_source;
-  /// Each `send_file` would read the source again before the result, so frequent ones prevent it.
-  bool is_delayed_by_submissions = false;
 };
 
 struct TransferPage {

@@ -8,7 +8,6 @@
 #include "sim/report/link_table.h"
 #include "sim/report/report_file.h"
 #include "sim/report/text_report.h"
-#include "sim/report/time_breakdown.h"
 #include "sim/scenario/scenario_loader.h"
 #include "sim/world/sampler.h"
 #include "sim/world/world_builder.h"
@@ -26,7 +25,6 @@ struct RunArguments {
   std::size_t thread_count = 1;
   std::size_t worst_count = 0;
   bool prints_link_loads = false;
-  bool prints_breakdown = false;
   std::vector<std::string> traced_phones;
   double trace_start_seconds = 0;
   double trace_end_seconds = 1e6;
@@ -80,8 +78,6 @@ Result<Summary> run_world(const World& world, const RunArguments& arguments) {
     print_lines(format_link_loads(world, result.record), arguments, "link_load");
   Summary summary = analyze_run(world, result.record);
   summary.counts["events"] = result.event_count;
-  if (arguments.prints_breakdown)
-    print_lines(format_time_breakdown(world, result.record, summary), arguments, "breakdown");
   if (!arguments.report_path.empty()) {
     const Result<void> written =
         write_report(arguments.report_path, world, result.record, summary, "Simulated");
@@ -182,13 +178,11 @@ void add_run_command(CLI::App& program) {
       ->check(CLI::Range(0.0, 1e6));
   command.add_flag("--link-loads", arguments->prints_link_loads,
                    "Prints the load of each shared link over time, by traffic class");
-  command.add_flag("--breakdown", arguments->prints_breakdown,
-                   "Prints the phases of the recovery and the causes of the gaps");
   command
       .add_option("--runs", arguments->run_count,
                   "Runs this many consecutive seeds side by side and pools their samples")
       ->check(CLI::Range(1, 1000))
-      ->excludes("--report", "--trace", "--link-loads", "--breakdown");
+      ->excludes("--report", "--trace", "--link-loads");
   set_action(command, [arguments] { return run_scenario(*arguments); });
 }
 

@@ -3,15 +3,8 @@
 #include <algorithm>
 
 namespace roamlink {
-namespace {
-
-/// A source that is silent for longer loses its history, because its call may have ended.
-constexpr Duration kMaxHistoryAge = std::chrono::minutes(10);
-
-}  // namespace
 
 void AudioMixer::add_frame(const Source& source, Duration deadline, EncodedFrame frame) {
-  ensure_history(source, frame.submit_time);
   if (!select_copy(source, deadline, frame)) {
     return;
   }
@@ -24,65 +17,30 @@ void AudioMixer::add_frame(const Source& source, Duration deadline, EncodedFrame
   }
 }
 
-void AudioMixer::ensure_history(const Source& source, TimePoint submit_time) {
-  if (histories_.contains(source)) {
-    return;
-  }
-  std::erase_if(histories_, [&](const auto& entry) {
-    const std::optional<TimePoint> last_time = entry.second.get_last_submit_time();
-    return !buffers_.contains(entry.first) &&
-           (!last_time || submit_time - *last_time > kMaxHistoryAge);
-  });
-  histories_.try_emplace(source);
-}
-
 bool AudioMixer::select_copy(const Source& source, Duration deadline, const EncodedFrame& frame) {
-  for (auto entry = histories_.lower_bound({source.name});
-       entry != histories_.end() && entry->first.name == source.name; ++entry) {
-    auto& [other, history] = *entry;
-    if (other == source) {
+  // The call with the shortest deadline, then the lowest id, keeps a copy, so that one decoder gets
+  // consecutive frames.
+  for (auto entry = buffers_.lower_bound({source.name});
+       entry != buffers_.end() && entry->first.name == source.name; ++entry) {
+    if (entry->first == source) {
       continue;
     }
-    const auto buffer = buffers_.find(other);
-    const std::optional<std::uint64_t> waiting_sequence =
-        buffer != buffers_.end() ? buffer->second.find_copy(frame) : std::nullopt;
-    const std::optional<std::uint64_t> sequence =
-        waiting_sequence ? waiting_sequence : history.find_copy(source.call, frame);
-    if (!sequence) {
-      continue;
+    if (std::pair(entry->second.get_deadline(), entry->first.call) >
+        std::pair(deadline, source.call)) {
+      entry->second.remove_copy(frame);
     }
-    history.add_common_frame(*sequence, source.call, frame.sequence);
-    histories_.at(source).add_common_frame(frame.sequence, other.call, *sequence);
-    // The call with the shortest deadline, then the lowest id, keeps a copy, so that one decoder
-    // gets consecutive frames.
-    if (!waiting_sequence ||
-        std::pair(buffer->second.get_deadline(), other.call) <= std::pair(deadline, source.call)) {
+    if (entry->second.has_copy(frame)) {
       return false;
     }
-    buffer->second.remove_frames(
-        [&](const EncodedFrame& waiting) { return waiting.sequence == *sequence; });
   }
   return true;
-}
-
-void AudioMixer::remove_overtaken_frames(const Source& source, PlayoutBuffer& buffer) const {
-  for (auto entry = histories_.lower_bound({source.name});
-       entry != histories_.end() && entry->first.name == source.name; ++entry) {
-    if (entry->first != source) {
-      buffer.remove_frames(
-          [&](const EncodedFrame& frame) { return entry->second.has_skipped(source.call, frame); });
-    }
-  }
 }
 
 void AudioMixer::mix_samples(const BlockTiming& timing, std::span<float> output) {
   margin_ = timing.lookahead + timing.deadline_margin;
   std::ranges::fill(output, 0.0F);
   for (auto& [source, buffer] : buffers_) {
-    remove_overtaken_frames(source, buffer);
-    for (const EncodedFrame& frame : buffer.mix_samples(timing, output)) {
-      histories_.at(source).add_frame(frame);
-    }
+    buffer.mix_samples(timing, output);
     if (const std::uint32_t late_count = buffer.take_late_frame_count(); late_count > 0) {
       unreported_late_counts_[source] += late_count;
     }

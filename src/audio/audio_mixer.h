@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "audio/playout_buffer.h"
-#include "audio/playout_history.h"
 
 namespace roamlink {
 
@@ -31,7 +30,7 @@ class AudioMixer {
     std::uint32_t late_frame_count = 0;
   };
 
-  /// A frame that one device sends on several calls is played once, and not after a later one.
+  /// A frame that one device sends on several calls is played once.
   void add_frame(const Source& source, Duration deadline, EncodedFrame frame);
   /// Overwrites `output`. See PlayoutBuffer::mix_samples.
   void mix_samples(const BlockTiming& timing, std::span<float> output);
@@ -46,12 +45,8 @@ class AudioMixer {
  private:
   /// Returns false if another call of the same device keeps its copy of `frame`.
   bool select_copy(const Source& source, Duration deadline, const EncodedFrame& frame);
-  /// Removes the frames that another call of the same device has lost and already passed.
-  void remove_overtaken_frames(const Source& source, PlayoutBuffer& buffer) const;
-  void ensure_history(const Source& source, TimePoint submit_time);
 
   std::map<Source, PlayoutBuffer> buffers_;
-  std::map<Source, PlayoutHistory> histories_;  ///< Each buffer has one, which outlasts it.
   std::map<Source, std::uint32_t> unreported_late_counts_;
   Duration margin_{};
 };

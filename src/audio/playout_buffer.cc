@@ -26,6 +26,8 @@ constexpr Duration kRequiredDelayDecay = std::chrono::microseconds(200);
 constexpr int kMaxConcealedFrameCount = kMaxConcealedDuration / kFrameDuration;
 /// Above the longest deadline at 2.5 ms per frame. Bounds memory if the sink stalls.
 constexpr std::size_t kMaxQueuedFrameCount = 1024;
+/// Covers the time by which a frame may play before its deadline.
+constexpr std::size_t kMaxPlayedFrameCount = 8;
 /// Drift is averaged over about this many frames, and corrected once it exceeds `kMaxDrift`, so
 /// that jitter in submit times changes no sample.
 constexpr int kDriftFrameCount = 32;
@@ -60,7 +62,7 @@ void apply_crossfade(const std::deque<float>& interrupted, std::span<float> samp
 }
 
 bool is_copy(const EncodedFrame& first, const EncodedFrame& second) {
-  return std::chrono::abs(first.submit_time - second.submit_time) < kMaxCopyTimeError &&
+  return std::chrono::abs(first.submit_time - second.submit_time) < kFrameDuration / 2 &&
          first.packet == second.packet;
 }
 
@@ -72,32 +74,19 @@ void PlayoutBuffer::add_frame(EncodedFrame frame) {
     frames_.pop_front();
     ++late_count_;
   }
-  const TimePoint submit_time = frame.submit_time;
-  frames_.push_back({std::move(frame), submit_time});
-  for (auto later = frames_.rbegin(), earlier = std::next(later); earlier != frames_.rend();
-       later = earlier++) {
-    const TimePoint time =
-        later->paced_submit_time - parse_opus_duration(earlier->packet).value_or(kFrameDuration);
-    if (time >= earlier->paced_submit_time) {
-      break;
-    }
-    earlier->paced_submit_time = time;
-  }
+  frames_.push_back(std::move(frame));
 }
 
-std::optional<std::uint64_t> PlayoutBuffer::find_copy(const EncodedFrame& frame) const {
-  const auto copy = std::ranges::find_if(
-      frames_, [&](const EncodedFrame& other) { return is_copy(frame, other); });
-  return copy != frames_.end() ? std::optional(copy->sequence) : std::nullopt;
+bool PlayoutBuffer::has_copy(const EncodedFrame& frame) const {
+  const auto matches = [&](const EncodedFrame& other) { return is_copy(frame, other); };
+  return std::ranges::any_of(frames_, matches) || std::ranges::any_of(played_frames_, matches);
 }
 
-void PlayoutBuffer::remove_frames(const std::function<bool(const EncodedFrame&)>& predicate) {
-  std::erase_if(frames_, predicate);
+void PlayoutBuffer::remove_copy(const EncodedFrame& frame) {
+  std::erase_if(frames_, [&](const EncodedFrame& other) { return is_copy(frame, other); });
 }
 
-std::vector<EncodedFrame> PlayoutBuffer::mix_samples(const BlockTiming& timing,
-                                                     std::span<float> output) {
-  std::vector<EncodedFrame> played_frames;
+void PlayoutBuffer::mix_samples(const BlockTiming& timing, std::span<float> output) {
   deadline_margin_ = timing.deadline_margin;
   lookahead_ = timing.lookahead;
   drop_stale_samples(timing.start_time);
@@ -107,7 +96,7 @@ std::vector<EncodedFrame> PlayoutBuffer::mix_samples(const BlockTiming& timing,
       const TimePoint time = timing.start_time + to_duration(index);
       drop_late_frames(time);
       if (!frames_.empty() && is_frame_due(time)) {
-        played_frames.push_back(play_frame(time));
+        play_frame(time);
       } else if (samples_.empty()) {
         conceal_frame();
       }
@@ -117,7 +106,6 @@ std::vector<EncodedFrame> PlayoutBuffer::mix_samples(const BlockTiming& timing,
       samples_.pop_front();
     }
   }
-  return played_frames;
 }
 
 Duration PlayoutBuffer::get_required_delay(const EncodedFrame& frame) const {
@@ -154,12 +142,9 @@ void PlayoutBuffer::drop_stale_samples(TimePoint time) {
 }
 
 bool PlayoutBuffer::is_frame_due(TimePoint time) const {
-  const QueuedFrame& frame = frames_.front();
+  const EncodedFrame& frame = frames_.front();
   const Duration delay = time - frame.submit_time;
-  // A burst starts early enough for its last frame to meet the deadline.
-  const Duration advance =
-      std::min(get_target_delay(frame) - delay,
-               get_max_delay() - kJitterReserve - (time - frame.paced_submit_time));
+  const Duration advance = get_target_delay(frame) - delay;
   if (samples_.empty()) {
     return advance <= (is_contiguous_ && is_successor(frame) ? kContiguousAdvance
                        : remaining_concealment_count_ > 0    ? kHalfFrameDuration
@@ -175,9 +160,8 @@ bool PlayoutBuffer::is_frame_due(TimePoint time) const {
                             mean_delay_ > get_required_delay(frame) + 2 * kDelayReduction);
 }
 
-EncodedFrame PlayoutBuffer::play_frame(TimePoint time) {
-  EncodedFrame frame = std::move(static_cast<EncodedFrame&>(frames_.front()));
-  frames_.pop_front();
+void PlayoutBuffer::play_frame(TimePoint time) {
+  EncodedFrame& frame = frames_.front();
   const Duration delay = time - frame.submit_time;
   if (is_contiguous_ && is_successor(frame)) {
     mean_delay_ -= to_duration(samples_.size());
@@ -204,8 +188,11 @@ EncodedFrame PlayoutBuffer::play_frame(TimePoint time) {
   latest_end_time_ = frame.submit_time + deadline_ + to_duration(decoded.size());
   required_delay_ = get_required_delay(frame) - kRequiredDelayDecay;
   remaining_concealment_count_ = frame.ends_talkspurt ? 0 : kMaxConcealedFrameCount;
-  played_sequence_ = frame.sequence;
-  return frame;
+  played_frames_.push_back(std::move(frame));
+  if (played_frames_.size() > kMaxPlayedFrameCount) {
+    played_frames_.pop_front();
+  }
+  frames_.pop_front();
 }
 
 void PlayoutBuffer::expect_successor(const EncodedFrame& frame) {

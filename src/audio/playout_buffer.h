@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -11,9 +10,6 @@
 #include "roamlink/call.h"
 
 namespace roamlink {
-
-/// The estimated submit times of one frame on two calls differ by less than this.
-inline constexpr Duration kMaxCopyTimeError = std::chrono::milliseconds(10);
 
 struct EncodedFrame {
   std::uint64_t sequence = 0;
@@ -50,12 +46,13 @@ class PlayoutBuffer {
   void add_frame(EncodedFrame frame);
   [[nodiscard]] Duration get_deadline() const { return deadline_; }
   void set_deadline(Duration deadline) { deadline_ = deadline; }
-  /// Returns the sequence of a waiting frame with the packet and the submit time of `frame`.
-  [[nodiscard]] std::optional<std::uint64_t> find_copy(const EncodedFrame& frame) const;
-  /// Removes waiting frames, which do not count as late.
-  void remove_frames(const std::function<bool(const EncodedFrame&)>& predicate);
-  /// Adds the next samples to `output`. Returns the frames that start in them.
-  std::vector<EncodedFrame> mix_samples(const BlockTiming& timing, std::span<float> output);
+  /// Returns true if a frame with the packet and the submit time of `frame` waits or was just
+  /// played.
+  [[nodiscard]] bool has_copy(const EncodedFrame& frame) const;
+  /// Removes such a frame if it still waits.
+  void remove_copy(const EncodedFrame& frame);
+  /// Adds the next samples to `output`.
+  void mix_samples(const BlockTiming& timing, std::span<float> output);
   /// Returns the count of frames that were dropped since the last call.
   [[nodiscard]] std::uint32_t take_late_frame_count() { return std::exchange(late_count_, 0); }
   /// Returns true if no received or concealed audio remains to be played, and no frame is expected.
@@ -65,11 +62,6 @@ class PlayoutBuffer {
   }
 
  private:
-  struct QueuedFrame : EncodedFrame {
-    /// `submit_time`, or earlier if the next frames were submitted faster than they can be played.
-    TimePoint paced_submit_time;
-  };
-
   /// Returns the highest age at which a frame may start.
   [[nodiscard]] Duration get_max_delay() const { return deadline_ - deadline_margin_; }
   /// Returns the lowest age at which `frame` and the recent frames can always start.
@@ -77,15 +69,15 @@ class PlayoutBuffer {
   /// Returns the age at which `frame` starts unless it continues the audio.
   [[nodiscard]] Duration get_target_delay(const EncodedFrame& frame) const;
   [[nodiscard]] bool is_successor(const EncodedFrame& frame) const {
-    return played_sequence_ && frame.sequence == *played_sequence_ + 1;
+    return !played_frames_.empty() && frame.sequence == played_frames_.back().sequence + 1;
   }
   void drop_late_frames(TimePoint time);
   /// Discards what remains of the last frame and its concealment if a stall has outlasted them.
   void drop_stale_samples(TimePoint time);
   /// Returns whether the oldest frame starts at `time`, in place of any remaining samples.
   [[nodiscard]] bool is_frame_due(TimePoint time) const;
-  /// Decodes and returns the oldest frame, which starts at `time`.
-  EncodedFrame play_frame(TimePoint time);
+  /// Decodes the oldest frame, which starts at `time`.
+  void play_frame(TimePoint time);
   void conceal_frame();
   void expect_successor(const EncodedFrame& frame);
   SpeechDecoder& ensure_unconcealed_decoder();
@@ -99,8 +91,8 @@ class PlayoutBuffer {
   std::optional<SpeechDecoder> unconcealed_decoder_;
   std::uint64_t next_sequence_ = 0;  ///< Follows the last frame that either decoder has had.
   std::optional<TimePoint> successor_expiry_time_;  ///< Set while that frame can still be in time.
-  std::deque<QueuedFrame> frames_;
-  std::optional<std::uint64_t> played_sequence_;  ///< Of the last played frame.
+  std::deque<EncodedFrame> frames_;
+  std::deque<EncodedFrame> played_frames_;  ///< The latest few.
   std::deque<float> samples_;
   bool is_contiguous_ = false;  ///< The last sample was of a decoded frame.
   /// When the last frame would have ended if it had started at its deadline.

@@ -1,28 +1,17 @@
 #include "audio/sample_clock.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 namespace roamlink {
 namespace {
 
 constexpr Duration kMinWindowDuration = std::chrono::milliseconds(120);
-/// A device's period need not be a multiple of the block, so its bursts vary by up to two blocks.
-constexpr Duration kMaxBurstVariation = std::chrono::milliseconds(40);
-constexpr Duration kMaxRegularBurstLag = std::chrono::seconds(2);
 
 }  // namespace
 
 Duration SampleClock::get_burst_lag() const {
-  return std::min(std::ranges::max(burst_lags_), get_max_lag());
-}
-
-Duration SampleClock::get_max_lag() const {
-  // The longest burst may have followed a stall.
-  auto lags = burst_lags_;
-  std::ranges::sort(lags, std::greater());
-  return std::max(max_lag_, std::min(lags[1] + kMaxBurstVariation, kMaxRegularBurstLag));
+  return std::min(std::ranges::max(burst_lags_), max_lag_);
 }
 
 void SampleClock::end_burst() {
@@ -45,7 +34,7 @@ TimePoint SampleClock::date_block(Duration duration, TimePoint latest_start_time
     }
   }
   Duration lag = std::max(latest_start_time - end_time_.value_or(latest_start_time), {});
-  if (lag > get_max_lag()) {
+  if (lag > max_lag_) {
     lag = {};
   }
   min_lag_ = std::min(min_lag_, lag);

@@ -14,9 +14,8 @@ class SampleClock {
  public:
   static constexpr Duration kDefaultMaxJitter = std::chrono::milliseconds(10);
 
-  /// A block that is over `max_lag` late follows a pause or a stall, unless the device's regular
-  /// bursts are as long. So does one that ends a burst over `max_jitter` late, which only the next
-  /// block reveals.
+  /// A block that is over `max_lag` late follows a pause or a stall, and is no part of a burst. So
+  /// does one that ends a burst over `max_jitter` late, which only the next block reveals.
   explicit SampleClock(Duration max_lag, Duration max_jitter = kDefaultMaxJitter)
       : max_lag_(max_lag), max_jitter_(max_jitter) {}
 
@@ -27,8 +26,6 @@ class SampleClock {
   /// Returns the lag that the device's bursts explain: the longest recent burst, less its last
   /// block. A burst counts once it has ended, so the one that follows a stall explains no lag.
   [[nodiscard]] Duration get_burst_lag() const;
-  /// Returns the highest lag that is no pause.
-  [[nodiscard]] Duration get_max_lag() const;
 
  private:
   /// Records the burst that the last block has ended, and removes the lag of a pause or a stall.

@@ -14,8 +14,6 @@ namespace {
 
 using std::chrono::microseconds;
 
-constexpr Duration kRecordingStepDuration = std::chrono::milliseconds(200);
-
 static_assert(ROAMLINK_AUDIO_LABEL == kAudioLabel &&
               ROAMLINK_AUDIO_MIN_BITRATE == kDefaultMinSpeechBitrate &&
               ROAMLINK_AUDIO_MAX_BITRATE == kDefaultMaxSpeechBitrate);
@@ -93,27 +91,6 @@ roamlink_status roamlink_write_samples(roamlink_audio_session* session, const in
   return use_session(session, [&](CallAudio& audio) {
     audio.write_samples(require_array<int16_t>(samples, sample_count, "samples"));
   });
-}
-
-roamlink_status roamlink_submit_samples(roamlink_audio_session* session, const int16_t* samples,
-                                        size_t sample_count, uint64_t* recording) {
-  return use_session(session, [&](CallAudio& audio) {
-    *require_pointer(recording, "recording") = 0;
-    *recording =
-        audio.submit_samples(require_array<int16_t>(samples, sample_count, "samples")).value_or(0);
-  });
-}
-
-roamlink_status roamlink_send_recording(roamlink_audio_session* session, uint64_t recording,
-                                        bool* is_finished) {
-  return use_session(session, [&](CallAudio& audio) {
-    require_pointer(is_finished, "is_finished");
-    *is_finished = audio.send_recording(recording, kRecordingStepDuration);
-  });
-}
-
-roamlink_status roamlink_cancel_recording(roamlink_audio_session* session, uint64_t recording) {
-  return use_session(session, [&](CallAudio& audio) { audio.cancel_recording(recording); });
 }
 
 roamlink_status roamlink_end_talkspurt(roamlink_audio_session* session) {

@@ -3,12 +3,10 @@
 #include <samplerate.h>
 
 #include <algorithm>
-#include <limits>
 #include <string>
 #include <thread>
 #include <utility>
 
-#include "base/time_util.h"
 #include "platform/io/clock.h"
 
 namespace roamlink {
@@ -20,13 +18,11 @@ constexpr std::uint32_t kMinSampleRate = 8'000;
 constexpr std::uint32_t kMaxSampleRate = 192'000;
 /// The first frame of a longer block would be past the default deadline.
 constexpr Duration kMaxLiveBlockDuration = milliseconds(100);
-/// The longest irregular burst. A lag of the capture counts against the deadline, so a pause of
+/// The longest bursts of blocks. A lag of the capture counts against the deadline, so a pause of
 /// the input must not pass for one.
 constexpr Duration kMaxCaptureLag = milliseconds(70);
 /// A microphone delivers its samples in periods of up to this.
 constexpr Duration kMaxBacklogError = milliseconds(40);
-/// A microphone whose bursts are not yet known has stopped after this time without a block.
-constexpr Duration kMicrophoneTimeout = milliseconds(150);
 
 void sleep_until(TimePoint time) { std::this_thread::sleep_for(time - read_clock()); }
 
@@ -88,111 +84,43 @@ void CallAudio::handle_closure(CallId call) {
 }
 
 void CallAudio::write_samples(std::span<const std::int16_t> samples) {
-  if (const std::optional<std::uint64_t> id = submit_samples(samples)) {
-    while (!send_recording(*id, std::chrono::hours(1))) {
-    }
-  }
-}
-
-std::optional<std::uint64_t> CallAudio::submit_samples(std::span<const std::int16_t> samples) {
-  if (samples.empty()) {
-    return std::nullopt;
-  }
   const Duration duration = to_duration(samples.size(), sample_rate_);
-  std::vector<std::int16_t> block(samples.begin(), samples.end());
-  const std::scoped_lock lock(capture_mutex_);
+  std::unique_lock lock(capture_mutex_);
   if (duration > kMaxLiveBlockDuration && !is_backlog(duration)) {
-    if (live_block_ && live_block_->writer == std::this_thread::get_id()) {
-      live_block_.reset();
-    }
-    recordings_.push_back({++last_recording_id_, std::move(block)});
-    return last_recording_id_;
+    lock.unlock();
+    write_recording(samples);
+  } else if (!samples.empty()) {
+    capture_block(samples, /*is_live=*/true).has_live_block = true;
+    send_frames(/*ends_talkspurt=*/false);
   }
-  is_end_requested_ = false;
-  const TimePoint end_time = send_mixed_block(std::move(block), /*is_from_microphone=*/true);
-  live_block_ = {std::this_thread::get_id(), end_time, std::min(duration, kMaxLiveBlockDuration)};
-  return std::nullopt;
 }
 
 bool CallAudio::is_backlog(Duration duration) const {
-  // Another thread's recording goes on alone during the stall.
-  return live_block_ && talkspurt_ &&
-         (talkspurt_->has_live_block || live_block_->writer == std::this_thread::get_id()) &&
-         std::chrono::abs(read_clock() - live_block_->end_time - duration) <= kMaxBacklogError;
+  const auto end_time =
+      talkspurt_ && talkspurt_->has_live_block ? talkspurt_->clock.get_end_time() : std::nullopt;
+  return end_time && std::chrono::abs(read_clock() - *end_time - duration) <= kMaxBacklogError;
 }
 
-bool CallAudio::send_recording(std::uint64_t id, Duration timeout) {
-  const TimePoint end_time = read_clock() + timeout;
-  std::unique_lock lock(capture_mutex_);
-  while (std::ranges::find(recordings_, id, &Recording::id) != recordings_.end()) {
-    const TimePoint now = read_clock();
-    const TimePoint block_time = get_recording_block_time();
-    if (block_time <= std::min(now, end_time)) {
-      send_mixed_block(std::vector<std::int16_t>(get_recording_block_size()),
-                       /*is_from_microphone=*/false);
-      end_talkspurt_if_requested();
-    } else if (now >= end_time) {
-      return false;
-    } else {
-      recordings_changed_.wait_for(lock, std::min(block_time, end_time) - now);
+void CallAudio::write_recording(std::span<const std::int16_t> samples) {
+  const std::scoped_lock recording_lock(recording_mutex_);
+  const std::size_t block_size = kFrameSampleCount * sample_rate_ / kSampleRate;
+  while (!samples.empty()) {
+    const auto block = samples.first(std::min(block_size, samples.size()));
+    samples = samples.subspan(block.size());
+    std::unique_lock lock(capture_mutex_);
+    if (const auto start_time = talkspurt_ ? talkspurt_->clock.get_end_time() : std::nullopt) {
+      lock.unlock();
+      sleep_until(*start_time + to_duration(block.size(), sample_rate_));
+      lock.lock();
     }
+    capture_block(block, /*is_live=*/true).has_live_block = false;
+    send_frames(/*ends_talkspurt=*/false);
   }
-  return true;
-}
-
-void CallAudio::cancel_recording(std::uint64_t id) {
-  const std::scoped_lock lock(capture_mutex_);
-  std::erase_if(recordings_, [id](const Recording& recording) { return recording.id == id; });
-  recordings_changed_.notify_all();
-  end_talkspurt_if_requested();
-}
-
-std::size_t CallAudio::get_recording_block_size() const {
-  const Recording& recording = recordings_.front();
-  return std::min(kFrameSampleCount * sample_rate_ / kSampleRate,
-                  recording.samples.size() - recording.sent_count);
-}
-
-TimePoint CallAudio::get_recording_block_time() const {
-  if (!talkspurt_) {
-    return kDistantPast;
-  }
-  // While a microphone runs, its blocks carry the recording, so that they keep their times.
-  if (live_block_ && talkspurt_->has_live_block) {
-    return live_block_->end_time +
-           std::max(kMicrophoneTimeout, live_block_->duration + talkspurt_->clock.get_max_lag());
-  }
-  return talkspurt_->clock.get_end_time().value_or(kDistantPast) +
-         to_duration(get_recording_block_size(), sample_rate_);
-}
-
-TimePoint CallAudio::send_mixed_block(std::vector<std::int16_t> block, bool is_from_microphone) {
-  using Limits = std::numeric_limits<std::int16_t>;
-  for (auto sample = block.begin(); sample != block.end() && !recordings_.empty(); ++sample) {
-    Recording& recording = recordings_.front();
-    *sample = static_cast<std::int16_t>(std::clamp<int>(
-        *sample + recording.samples[recording.sent_count++], Limits::min(), Limits::max()));
-    if (recording.sent_count == recording.samples.size()) {
-      recordings_.pop_front();
-      recordings_changed_.notify_all();
-    }
-  }
-  Talkspurt& talkspurt = capture_block(block, /*is_live=*/true);
-  talkspurt.has_live_block = is_from_microphone;
-  send_frames(/*ends_talkspurt=*/false);
-  return talkspurt.clock.get_end_time().value_or(kDistantPast);
 }
 
 void CallAudio::end_talkspurt() {
   const std::scoped_lock lock(capture_mutex_);
-  live_block_.reset();
-  is_end_requested_ = true;
-  recordings_changed_.notify_all();
-  end_talkspurt_if_requested();
-}
-
-void CallAudio::end_talkspurt_if_requested() {
-  if (!recordings_.empty() || !std::exchange(is_end_requested_, false) || !talkspurt_) {
+  if (!talkspurt_) {
     return;
   }
   capture_block(

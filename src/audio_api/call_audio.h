@@ -1,13 +1,10 @@
 #pragma once
 
-#include <condition_variable>
-#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
-#include <thread>
 #include <vector>
 
 #include "audio/frame_assembler.h"
@@ -41,10 +38,6 @@ class CallAudio final : private SessionPlayout {
   Result<void> add_call(CallId id, std::unique_ptr<AudioCall> call, AudioCallOptions options);
   void remove_call(CallId id);
   void write_samples(std::span<const std::int16_t> samples);
-  /// The steps of `write_samples`. See roamlink_submit_samples.
-  [[nodiscard]] std::optional<std::uint64_t> submit_samples(std::span<const std::int16_t> samples);
-  [[nodiscard]] bool send_recording(std::uint64_t id, Duration timeout);
-  void cancel_recording(std::uint64_t id);
   void end_talkspurt();
   using SessionPlayout::list_speakers;
   using SessionPlayout::read_samples;
@@ -63,33 +56,13 @@ class CallAudio final : private SessionPlayout {
     bool has_live_block = false;  ///< The last block came from a microphone.
   };
 
-  /// The last live block of the talkspurt.
-  struct LiveBlock {
-    std::thread::id writer;
-    TimePoint end_time;
-    Duration duration{};
-  };
-
-  struct Recording {
-    std::uint64_t id = 0;
-    std::vector<std::int16_t> samples;
-    std::size_t sent_count = 0;
-  };
-
   explicit CallAudio(std::uint32_t sample_rate);
   void handle_closure(CallId call) override;
   /// Returns whether a long block is what the microphone has captured since the last one, during a
   /// stall of the application. Precondition: `capture_mutex_` is locked.
   [[nodiscard]] bool is_backlog(Duration duration) const;
-  /// Returns the size of the oldest recording's next block. This and the next three methods
-  /// require that `capture_mutex_` is locked.
-  [[nodiscard]] std::size_t get_recording_block_size() const;
-  /// Returns when that block is due, unless live samples carry it before.
-  [[nodiscard]] TimePoint get_recording_block_time() const;
-  /// Adds the next samples of the recordings to `block`, and sends it. Returns its end time.
-  TimePoint send_mixed_block(std::vector<std::int16_t> block, bool is_from_microphone);
-  /// Does nothing before the last recording has been sent.
-  void end_talkspurt_if_requested();
+  /// Sends each block of 20 ms at its time, and holds `capture_mutex_` only meanwhile.
+  void write_recording(std::span<const std::int16_t> samples);
   /// Unless `is_live`, the block follows its predecessor, also into the future.
   /// Precondition: `capture_mutex_` is locked.
   Talkspurt& capture_block(std::span<const std::int16_t> samples, bool is_live);
@@ -102,13 +75,9 @@ class CallAudio final : private SessionPlayout {
   std::mutex calls_mutex_;  ///< Locked under the Endpoint's lock, so never held while using a call.
   std::map<CallId, AddedCall> calls_;
 
-  std::mutex capture_mutex_;  ///< Guards the remaining members.
-  std::condition_variable recordings_changed_;
+  std::mutex recording_mutex_;  ///< Serializes recordings.
+  std::mutex capture_mutex_;
   std::optional<Talkspurt> talkspurt_;
-  std::optional<LiveBlock> live_block_;
-  std::deque<Recording> recordings_;
-  std::uint64_t last_recording_id_ = 0;
-  bool is_end_requested_ = false;
 };
 
 }  // namespace roamlink

@@ -153,18 +153,6 @@ bool OffsetFilter::has_supporting_route() const {
                             routes_.front().min_rtt <= estimate_->proven.get_width() + kRttJitter);
 }
 
-std::optional<OffsetRange> OffsetFilter::find_round_trip_range(TimePoint now) const {
-  std::optional<OffsetRange> range;
-  for (const Route& route : routes_) {
-    if (route.bounds) range = range.value_or(*route.bounds).narrow_to(*route.bounds);
-  }
-  if (!estimate_ || !range || range->upper <= estimate_->proven.upper + kDelayJitter ||
-      routes_.front().min_rtt > range->get_width() + kRttJitter) {
-    return std::nullopt;
-  }
-  return *range + drift_.get_change(now - update_time_);
-}
-
 OffsetRange OffsetFilter::get_credible_range() const {
   if (!is_confirmed()) return estimate_->proven;
   return estimate_->proven.narrow_to(estimate_->likely + OffsetRange{-kRttJitter, kRttJitter});

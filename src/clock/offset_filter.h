@@ -88,9 +88,6 @@ class OffsetFilter {
 
   /// Returns false if the proven range is narrow only through round trips with opposite queues.
   [[nodiscard]] bool has_supporting_route() const;
-  /// Returns the proven range without the packets over routes that have carried no answer. Returns
-  /// `std::nullopt` if those narrow it only by jitter, or no route has an RTT as low as its width.
-  [[nodiscard]] std::optional<OffsetRange> find_round_trip_range(TimePoint now) const;
   /// Returns `std::nullopt` if there are no bounds.
   [[nodiscard]] std::optional<OffsetEstimate> get_estimate(TimePoint now) const;
 

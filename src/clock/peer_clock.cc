@@ -35,7 +35,7 @@ std::uint32_t PeerClock::make_timestamp(TimePoint now) {
 }
 
 PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route,
-                                   Duration min_delay, Duration unmeasured_delay) {
+                                   Duration min_delay) {
   const bool is_first = arrival_time_ == kDistantPast;
   const Duration previous_delay = is_first ? Duration{} : arrival_time_ - to_local_time(send_time_);
   const std::int64_t expected_ticks =
@@ -58,8 +58,6 @@ PeerTime PeerClock::record_inbound(std::uint32_t timestamp, TimePoint now, std::
     const OffsetFilter::BoundResult result = filter_.add_upper_bound(bound, route, now);
     if (result != OffsetFilter::BoundResult::kConsistent) {
       is_unverified_ = true;
-      is_lower_bound_renewed_ = false;
-      fastest_packet_min_delay_ = min_delay - unmeasured_delay;
       min_peer_time_ = send_time_;
     }
     if (result == OffsetFilter::BoundResult::kShifted) record_step();
@@ -128,8 +126,6 @@ std::optional<Duration> PeerClock::record_outbound(TimePoint send_time, PeerTime
   is_bounded_ = true;
   may_be_asymmetric_ = baseline.may_be_longer && !baseline.may_be_shorter;
   is_unverified_ = false;
-  is_lower_bound_renewed_ |=
-      lower + kDelayJitter >= filter_.get_estimate(arrival_time_)->proven.lower;
   if (upper - lower <= filter_.get_estimate(arrival_time_)->proven.get_width() + 2 * kDelayJitter) {
     outbound_detour_ = baseline.outbound_detour;
     may_have_inbound_queue_ = baseline.max_inbound_excess > Duration{} && !result.is_recurring;
@@ -150,13 +146,6 @@ void PeerClock::record_idle_trip(const OffsetRange& bounds, bool is_recurring) {
     return;
   if (is_recurring) route_offset_ = bounds.get_midpoint();
   is_unverified_ = !is_recurring;
-}
-
-std::optional<Duration> PeerClock::find_round_trip_offset(const OffsetRange& proven) const {
-  if (!is_lower_bound_renewed_ || fastest_packet_min_delay_ == Duration{}) return std::nullopt;
-  const std::optional<OffsetRange> range = filter_.find_round_trip_range(arrival_time_);
-  if (!range) return std::nullopt;
-  return std::min(range->get_midpoint(), proven.upper - fastest_packet_min_delay_);
 }
 
 bool PeerClock::confirms_server_offset(const OffsetRange& bounds) const {
@@ -229,7 +218,6 @@ void PeerClock::record_step() {
 void PeerClock::discard_bounds() {
   filter_.discard_bounds();
   limiter_.discard_bounds();
-  fastest_packet_min_delay_ = {};
 }
 
 void PeerClock::update_common_offsets() {
@@ -321,7 +309,6 @@ OffsetEstimate PeerClock::apply_servers(const OffsetEstimate& measured) {
         limit = std::max(limit, measured.proven.get_midpoint());
       limit += std::max(outbound_detour_ / 2, may_be_asymmetric_ ? 2 * kDelayJitter : Duration{});
     }
-    limit = std::max(limit, find_round_trip_offset(measured.proven).value_or(limit));
     // A step that a device has missed falsifies its proven range too.
     if (limit < proven.lower) proven.lower = measured.proven.lower;
     likely.lower = std::clamp(limit, proven.lower, likely.lower);

@@ -37,10 +37,9 @@ class PeerClock {
 
   /// Records the `timestamp` of a packet that arrived at `now`, and returns its full value.
   /// `route` is equal for packets that came over the same links and relay. `min_delay` is the least
-  /// delay of that route by other measurements, or 0. `unmeasured_delay` is the part of it that the
-  /// peer has measured only to other relays, which may be more distant.
+  /// delay of that route by other measurements, or 0.
   PeerTime record_inbound(std::uint32_t timestamp, TimePoint now, std::uint64_t route = 0,
-                          Duration min_delay = {}, Duration unmeasured_delay = {});
+                          Duration min_delay = {});
   /// Follows `record_inbound` for the packet that carried `report`.
   void record_report(const ClockReport& report);
   /// Records that a packet sent at `send_time` arrived no later than `arrival_time`, and returns
@@ -87,9 +86,6 @@ class PeerClock {
   /// These narrow the ranges of the connection's own packets.
   [[nodiscard]] OffsetRange apply_reference(const OffsetRange& proven);
   [[nodiscard]] OffsetEstimate apply_servers(const OffsetEstimate& measured);
-  /// A packet through a nearer relay lowers the midpoint of `proven`, but shows no queue. Returns
-  /// the offset of the round trips alone, as far as that packet's least delay allows it.
-  [[nodiscard]] std::optional<Duration> find_round_trip_offset(const OffsetRange& proven) const;
   /// Returns whether a round trip with `bounds` met no long queue and agrees with `server_offset_`.
   [[nodiscard]] bool confirms_server_offset(const OffsetRange& bounds) const;
   /// A queue may begin after the links' last measurement. Returns `baseline` with the queue that
@@ -137,8 +133,6 @@ class PeerClock {
   /// The offset of the current route, while it is below that of the earlier ones. A step at the
   /// change of routes explains that as well as an outbound queue does.
   std::optional<Duration> route_offset_;
-  /// The measured part of `min_delay` of the last packet that was faster than all before it.
-  Duration fastest_packet_min_delay_{};
   /// Earlier readings of the peer's clock may precede a step.
   PeerTime min_peer_time_{Duration::min()};
   std::uint8_t round_trip_count_ = 0;  ///< Since the last step. Saturates.
@@ -157,8 +151,6 @@ class PeerClock {
   bool has_discontinuity_ = false;  ///< No packet has arrived since a discontinuity.
   /// A packet was faster than all before it, which a step explains as well as a faster route.
   bool is_unverified_ = true;
-  /// A round trip since that packet has proven the lower bound again, which rules out a step.
-  bool is_lower_bound_renewed_ = false;
 };
 
 }  // namespace roamlink

@@ -1,7 +1,5 @@
 #include "crypto/pool_map.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -37,11 +35,6 @@ Result<std::shared_ptr<const PoolMap>> PoolMap::sign(const PoolMapContents& cont
     return tl::unexpected(result.error());
   }
   Bytes encoded = encode_pool_map_contents(contents);
-  if (encoded.size() + sizeof(Signature) > kMaxPoolMapSize) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      fmt::format("the servers and revocations exceed the {} bytes of a pool map",
-                                  kMaxPoolMapSize));
-  }
   const Signature signature = key.sign_message(compute_signed_digest(encoded));
   encoded.insert(encoded.end(), signature.begin(), signature.end());
   return std::shared_ptr<const PoolMap>(new PoolMap(contents, std::move(encoded)));

@@ -9,8 +9,6 @@
 #include <numeric>
 #include <set>
 
-#include "crypto/digest_serials.h"
-
 namespace roamlink {
 namespace {
 
@@ -157,11 +155,8 @@ Result<void> validate_pool_map_contents(const PoolMapContents& contents) {
     return make_invalid_error("a pool has 1 to {} servers, not {}", kMaxServerCount,
                               servers.size());
   }
-  const std::vector<std::uint32_t>& serials = contents.revocations.serials;
-  // Only the size of the map limits the digests.
-  const auto serial_count = static_cast<std::size_t>(std::ranges::count_if(
-      serials, [](std::uint32_t serial) { return serial < kFirstDigestSerial; }));
-  const std::size_t revocation_count = std::max(serial_count, contents.revocations.names.size());
+  const std::size_t revocation_count =
+      std::max(contents.revocations.serials.size(), contents.revocations.names.size());
   if (revocation_count > kMaxRevokedSerialCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       fmt::format("a pool map holds at most {} revocations, not {}",

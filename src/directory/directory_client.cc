@@ -11,12 +11,6 @@
 #include "wire/datagram_type.h"
 
 namespace roamlink {
-namespace {
-
-/// Leaves a caller half of its connect timeout.
-constexpr Duration kMaxAdmissionDelay = 5s;
-
-}  // namespace
 
 class DirectoryClient::Implementation {
  public:
@@ -38,7 +32,7 @@ class DirectoryClient::Implementation {
     bool is_from_relay = false;
     switch (datagram.empty() ? DatagramProtocol::kStun : classify_datagram(datagram.front())) {
       case DatagramProtocol::kRegistry:
-        handle_registry_datagram(route, datagram, now);
+        registry_.handle_datagram(route, datagram, now);
         // The link may have returned while its bindings back off.
         if (!relays_.has_answering_relay(route.link)) relays_.handle_link_return(route.link, now);
         break;
@@ -58,13 +52,6 @@ class DirectoryClient::Implementation {
     }
     finish_input(now);
     return is_from_relay;
-  }
-
-  void handle_registry_datagram(const Route& route, MutableByteView datagram, TimePoint now) {
-    const TimePoint confirmation_time = registry_.get_pool_map_status().confirmation_time;
-    registry_.handle_datagram(route, datagram, now);
-    if (registry_.get_pool_map_status().confirmation_time > confirmation_time)
-      context_.raise_event(directory_event::PoolMapConfirmed{});
   }
 
   void handle_quorum_restart(TimePoint now) {
@@ -150,8 +137,6 @@ class DirectoryClient::Implementation {
                               relays_.handle_pool_map_change(now);
                               beacons_.announce_pool_map(now);
                               context_.raise_event(changed);
-                              has_unpolled_map_change_ = true;
-                              admission_timeout_ = kNever;
                             },
                             [&](auto other) { context_.raise_event(std::move(other)); }},
                  std::move(*event));
@@ -171,8 +156,6 @@ class DirectoryClient::Implementation {
   BeaconClient beacons_;
   NeighborMapExchange map_exchange_;
   BurstTimer burst_timer_;
-  bool has_unpolled_map_change_ = false;
-  TimePoint admission_timeout_ = kNever;  ///< Of the calls that wait for the current download.
   TimePoint record_repeat_time_ = kNever;
   TimePoint next_timeout_ = kNever;
 };
@@ -235,7 +218,6 @@ void DirectoryClient::record_flow_timeout(LinkId link, TimePoint send_time, Time
 
 void DirectoryClient::handle_clock_discontinuity(TimePoint now) {
   implementation_->relays_.handle_clock_discontinuity(now);
-  implementation_->registry_.handle_clock_discontinuity();
   // An idle device resumes often, and its next burst is early enough.
   if (!implementation_->burst_timer_.has_sessions()) return;
   implementation_->relays_.refresh_all_bindings(now);
@@ -372,29 +354,12 @@ const PoolMap& DirectoryClient::get_pool_map() const {
 }
 
 PoolMapStatus DirectoryClient::get_pool_map_status() const {
-  PoolMapStatus status = implementation_->relays_.get_pool_map_status();
-  const PoolMapStatus registry_status = implementation_->registry_.get_pool_map_status();
-  status.is_outdated |= registry_status.is_outdated;
-  status.confirmation_time = std::min(status.confirmation_time, registry_status.confirmation_time);
-  return status;
+  return implementation_->relays_.get_pool_map_status();
 }
 
 void DirectoryClient::request_pool_map_confirmation(TimePoint now) {
   implementation_->relays_.request_pool_map_confirmation(now);
-  implementation_->registry_.request_pool_map_confirmation(now);
   implementation_->finish_input(now);
-}
-
-bool DirectoryClient::admit_incoming_call(TimePoint now) {
-  // The connections apply the revocations of a new map only when they get its event.
-  if (implementation_->has_unpolled_map_change_) return false;
-  TimePoint& timeout = implementation_->admission_timeout_;
-  if (!get_pool_map_status().is_outdated) {
-    timeout = kNever;
-    return true;
-  }
-  timeout = std::min(timeout, now + kMaxAdmissionDelay);
-  return now >= timeout;
 }
 
 bool DirectoryClient::is_revoked() const { return implementation_->registry_.is_revoked(); }
@@ -412,9 +377,7 @@ void DirectoryClient::advance(TimePoint now) { implementation_->advance(now); }
 TimePoint DirectoryClient::get_next_timeout() const { return implementation_->next_timeout_; }
 
 std::optional<DirectoryEvent> DirectoryClient::poll_event() {
-  std::optional<DirectoryEvent> event = implementation_->context_.poll_event();
-  if (!event) implementation_->has_unpolled_map_change_ = false;
-  return event;
+  return implementation_->context_.poll_event();
 }
 
 }  // namespace roamlink

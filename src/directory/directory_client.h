@@ -207,10 +207,8 @@ class DirectoryClient {
   [[nodiscard]] std::uint32_t get_serial() const;
   [[nodiscard]] const PoolMap& get_pool_map() const;
   [[nodiscard]] PoolMapStatus get_pool_map_status() const;
-  /// Asks the home servers which pool map they have. Rate-limited; the caller repeats it.
+  /// Asks the home relays for their epoch, on every link. Rate-limited; the caller repeats it.
   void request_pool_map_confirmation(TimePoint now);
-  /// Returns false for up to 5 s while a newer pool map, which may revoke the caller, is due.
-  [[nodiscard]] bool admit_incoming_call(TimePoint now);
   /// Returns whether a server or the pool map has said that this device is revoked.
   [[nodiscard]] bool is_revoked() const;
   /// Returns why the device cannot use the pool or its newest map until an operator acts: a

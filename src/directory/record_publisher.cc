@@ -11,14 +11,6 @@ constexpr std::string_view kGenerationCacheKey = "record-generation";
 constexpr std::chrono::milliseconds kClockGenerationInterval{100};
 constexpr std::chrono::sys_days kClockGenerationOrigin{std::chrono::year{2025} / 1 / 1};
 
-/// Returns 0 for a time before `kClockGenerationOrigin`.
-std::uint64_t compute_clock_generation(std::uint64_t unix_time_ms) {
-  constexpr std::uint64_t kOriginMs = kClockGenerationOrigin.time_since_epoch() / 1ms;
-  return std::min<std::uint64_t>(
-      (std::max(unix_time_ms, kOriginMs) - kOriginMs) / (kClockGenerationInterval / 1ms),
-      kMaxClockGeneration);
-}
-
 }  // namespace
 
 static_assert(kMaxRecordSize == kMaxRecordContentSize);
@@ -35,8 +27,8 @@ void RecordPublisher::publish_record(ByteView content, bool has_path) {
 }
 
 void RecordPublisher::set_start_time(std::chrono::system_clock::time_point time) {
-  clock_generation_ =
-      compute_clock_generation(std::max<std::int64_t>(time.time_since_epoch() / 1ms, 0));
+  clock_generation_ = std::clamp<std::int64_t>(
+      (time - kClockGenerationOrigin) / kClockGenerationInterval, 0, kMaxClockGeneration);
 }
 
 std::uint64_t RecordPublisher::select_base_generation(std::uint64_t pool_generation) {
@@ -95,11 +87,6 @@ void RecordPublisher::handle_reply(const RegistryReply& reply) {
   }
   if (reply.status != RegistryReplyStatus::kVersion) return;
   if (phase_ == Phase::kReadingVersion) {
-    // The clock of a new phone may be far from that of its predecessor.
-    if (const std::uint64_t server_generation = compute_clock_generation(reply.unix_time_ms);
-        server_generation != 0) {
-      clock_generation_ = server_generation;
-    }
     const std::uint64_t generation = std::max(version_, reply.version) / kVersionsPerGeneration;
     version_ = (select_base_generation(generation) + 1) * kVersionsPerGeneration;
     enter_phase(Phase::kClaimingGeneration);

@@ -17,8 +17,7 @@ namespace roamlink {
 /// stored the previous one, so an abandoned claim never outranks the content of a later start.
 ///
 /// A pool may have lost the record, and regain it from an old disk. The device therefore stores its
-/// last generation. Unless the pool has that one, it continues from it, or from the server's
-/// wall clock. Its own clock stands in for a server that has none.
+/// last generation. Unless the pool has that one, it continues from it, or from its wall clock.
 class RecordPublisher {
  public:
   RecordPublisher(RegistryChannel& channel, StateCache& cache) : channel_(channel), cache_(cache) {}
@@ -56,7 +55,7 @@ class RecordPublisher {
 
   RegistryChannel& channel_;
   StateCache& cache_;
-  std::uint64_t clock_generation_ = 0;  ///< 0 without a wall clock.
+  std::uint64_t clock_generation_ = 0;  ///< Of the start; 0 without a wall clock.
   Phase phase_ = Phase::kIdle;
   std::uint64_t version_ = 0;  ///< Of the latest write; 0 before the first.
   Bytes content_;

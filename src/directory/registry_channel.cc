@@ -33,14 +33,6 @@ RegistryChannel::Servers RegistryChannel::get_all_servers() const {
 void RegistryChannel::send_request(RetryState& state, const Servers& servers,
                                    const RegistryRequest& request, bool is_urgent, TimePoint now) {
   assert(keys);
-  // The pool keys do not prove that this device is later than the revocation of its name.
-  const bool presents_certificate = identity.certificate.last_revocation_time_ms != 0 &&
-                                    (request.kind == RegistryRequestKind::kLookup ||
-                                     request.kind == RegistryRequestKind::kReadVersion);
-  const Bytes certificate =
-      presents_certificate ? encode_certificate(identity.certificate) : Bytes();
-  RegistryRequest sent_request = request;
-  if (presents_certificate) sent_request.certificate = certificate;
   for (RequestAttempt& attempt : scheduler.start_attempts(state, servers, now)) {
     const AeadNonce nonce = nonces.generate_nonce();
     attempt.request_id = nonce.counter;
@@ -49,7 +41,7 @@ void RegistryChannel::send_request(RetryState& state, const Servers& servers,
         {is_urgent, attempt.server->id, identity.certificate.serial, identity.device_id},
         datagram.get_writer());
     datagram.begin_plaintext(nonce);
-    encode_registry_request(sent_request, datagram.get_writer());
+    encode_registry_request(request, datagram.get_writer());
     sink.send_datagram(attempt.route, TrafficClass::kRegistration,
                        datagram.seal_datagram(keys.value().registry_key));
   }

@@ -8,7 +8,6 @@
 #include "crypto/pool_map_download.h"
 #include "directory/device_pool_map.h"
 #include "directory/lookup_queue.h"
-#include "directory/map_confirmation.h"
 #include "directory/pool_handshake.h"
 #include "directory/record_publisher.h"
 
@@ -69,8 +68,7 @@ class RegistryClient::Implementation {
                  .nonces = NonceSequence(random),
                  .keys = load_pool_keys(cache, identity_->certificate)},
         publisher_(channel_, cache),
-        lookups_(channel_),
-        confirmation_(channel_) {
+        lookups_(channel_) {
     is_revoked_ = channel_.pool_map->is_revoked(identity_->certificate);
     if (!channel_.keys) handshake_ = std::make_unique<PoolHandshake>(channel_, random_);
     if (channel_.pool_map->has_lost_revocations()) start_map_request(kNever);
@@ -144,22 +142,6 @@ class RegistryClient::Implementation {
 
   void forget_reported_epochs() { announced_epoch_ = PoolMapContents().epoch; }
 
-  [[nodiscard]] PoolMapStatus get_pool_map_status() const {
-    PoolMapStatus status;
-    // The unknown map of a minority is usually an older one.
-    status.is_outdated = map_request_ && !map_request_->is_probe &&
-                         (announced_epoch_ > channel_.pool_map->get_epoch() ||
-                          confirmation_.has_conflicting_majority());
-    status.confirmation_time = may_have_conflict() ? confirmation_.get_confirmation_time() : kNever;
-    return status;
-  }
-
-  void request_pool_map_confirmation(TimePoint now) {
-    if (may_have_conflict() && !get_pool_map_status().is_outdated) confirmation_.send_requests(now);
-  }
-
-  void handle_clock_discontinuity() { confirmation_.reset(); }
-
   void keep_existing_record() { publisher_.keep_existing_record(); }
   void set_start_time(std::chrono::system_clock::time_point time) {
     publisher_.set_start_time(time);
@@ -230,7 +212,7 @@ class RegistryClient::Implementation {
     /// If not 0, selects the next of the maps that `offered_fingerprint` combines.
     std::uint64_t selector = 0;
     std::uint64_t offered_fingerprint = 0;
-    std::size_t outdated_reply_count = 0;  ///< Of consecutive replies without the announced map.
+    std::size_t outdated_reply_count = 0;  ///< Of replies that lacked the announced map.
 
     /// Makes `download` that of `next_key`. Returns whether it was another one.
     bool select_download(DownloadKey next_key) {
@@ -245,11 +227,6 @@ class RegistryClient::Implementation {
     }
   };
 
-  /// The first epoch has only one map, and every other map has a higher epoch.
-  [[nodiscard]] bool may_have_conflict() const {
-    return channel_.pool_map->get_epoch() > PoolMapContents().epoch;
-  }
-
   template <typename Visitor>
   void visit_requests(Visitor visit) {
     if (handshake_) visit(handshake_->get_retry_state());
@@ -260,7 +237,6 @@ class RegistryClient::Implementation {
 
   void set_pool_map(std::shared_ptr<const PoolMap> map, TimePoint now) {
     map_error_.clear();
-    abandoned_request_.reset();
     // Attempts point into the old map.
     visit_requests([](RetryState& retry) { retry.attempts.clear(); });
     if (map->get_epoch() >= announced_epoch_ && !map->has_lost_revocations()) map_request_.reset();
@@ -281,11 +257,6 @@ class RegistryClient::Implementation {
   }
 
   void start_map_request(TimePoint now) {
-    if (abandoned_request_ && (!map_request_ || map_request_->key == DownloadKey())) {
-      map_request_ = std::move(abandoned_request_);
-      map_request_->retry = {};
-      map_request_->outdated_reply_count = 0;
-    }
     if (!map_request_) map_request_ = std::make_unique<MapRequest>();
     map_request_->is_probe = false;
     next_timeout_ = std::min(next_timeout_, now);
@@ -493,7 +464,7 @@ class RegistryClient::Implementation {
         return true;
       }
     }
-    return confirmation_.handle_reply(request_id, !is_unknown_map(reply.map_fingerprint));
+    return false;
   }
 
   void handle_map_chunk(const RegistryReply& reply, Duration rtt, Duration& min_rtt,
@@ -515,15 +486,12 @@ class RegistryClient::Implementation {
         return;
       }
       announced_epoch_ = reply.epoch;
-      // These replies may all be from one server that lags.
-      if (map_request_->download.get_offset() > 0) abandoned_request_ = std::move(map_request_);
       map_request_.reset();
       if (channel_.pool_map->has_lost_revocations()) {
         set_pool_map(restore_device_pool_map(*channel_.pool_map, *identity_, cache_), now);
       }
       return;
     }
-    map_request_->outdated_reply_count = 0;
     const bool has_switched = map_request_->select_download({reply.epoch, reply.chunk.total_size});
     if (!map_request_->download.add_chunk(reply.epoch, reply.chunk) && !has_switched) return;
     RetryState& retry = map_request_->retry;
@@ -572,12 +540,9 @@ class RegistryClient::Implementation {
   RegistryChannel channel_;
   RecordPublisher publisher_;
   LookupQueue lookups_;
-  MapConfirmation confirmation_;
   std::unique_ptr<PoolHandshake> handshake_;  ///< Null unless one is in progress.
   std::unique_ptr<MapRequest> map_request_;   ///< Null unless one is in progress.
-  /// A partial download that no server continued. The next announcement resumes it.
-  std::unique_ptr<MapRequest> abandoned_request_;
-  std::uint64_t announced_epoch_ = 0;  ///< The highest that the servers still report.
+  std::uint64_t announced_epoch_ = 0;         ///< The highest that the servers still report.
   /// Of the last maps whose revocations the device has taken, oldest first.
   std::vector<std::uint64_t> known_fingerprints_;
   std::vector<std::uint64_t> neighbor_fingerprints_;  ///< The same for maps from neighbors.
@@ -639,16 +604,6 @@ void RegistryClient::publish_record(ByteView content, bool has_path, TimePoint n
 void RegistryClient::repeat_update(TimePoint now) { implementation_->repeat_update(now); }
 
 void RegistryClient::forget_reported_epochs() { implementation_->forget_reported_epochs(); }
-
-PoolMapStatus RegistryClient::get_pool_map_status() const {
-  return implementation_->get_pool_map_status();
-}
-
-void RegistryClient::request_pool_map_confirmation(TimePoint now) {
-  implementation_->request_pool_map_confirmation(now);
-}
-
-void RegistryClient::handle_clock_discontinuity() { implementation_->handle_clock_discontinuity(); }
 
 void RegistryClient::keep_existing_record() { implementation_->keep_existing_record(); }
 

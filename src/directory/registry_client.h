@@ -60,13 +60,6 @@ class RegistryClient {
   /// Returns whether the map with `fingerprint` may have new revocations. 0 stands for no map.
   [[nodiscard]] bool is_unknown_map(std::uint64_t fingerprint) const;
 
-  /// Returns what the registries of the home servers have reported about the pool map.
-  [[nodiscard]] PoolMapStatus get_pool_map_status() const;
-  /// Asks them, if a conflicting map could have an epoch that is not higher than this device's.
-  void request_pool_map_confirmation(TimePoint now);
-  /// Discards their confirmations, whose age is now unknown.
-  void handle_clock_discontinuity();
-
   /// Publishes the last record again, in case the pool has lost it.
   void repeat_update(TimePoint now);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cassert>
 
-#include "crypto/digest_serials.h"
 #include "endpoint/connection_table.h"
 
 namespace roamlink {
@@ -42,12 +41,6 @@ constexpr Duration kRouteUseInterval = 500ms;
 /// Returns false for most calls of a group, which repeats them by itself.
 bool awaits_keepalive(const CallState& call) {
   return call.is_connecting() && (!call.member || call.member->keepalive_timeout);
-}
-
-/// Returns whether the pool map, or one that is being downloaded, may give `peer` a new phone.
-bool may_have_replacement(const DirectoryClient& directory, DeviceId peer) {
-  return directory.get_pool_map_status().is_outdated ||
-         has_replacement(directory.get_pool_map().get_revocations(), peer);
 }
 
 }  // namespace
@@ -402,9 +395,8 @@ void Connection::close_expired_calls(CloseReason reason, TimePoint now) {
 TimePoint Connection::advance_handshake(TimePoint now) {
   // The wait for the pacer says nothing about the peer.
   connect_time_ = initiator_->get_start_time().value_or(now);
-  // Only the pool knows that a revoked peer has no replacement, which may not have registered yet.
-  const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial() &&
-                          !may_have_replacement(context_.paths.directory, peer_);
+  // Only the pool knows that a revoked peer has no replacement.
+  const bool is_unknown = is_peer_unregistered_ && !initiator_->get_peer_serial();
   if (!initiator_->get_peer_serial() && context_.peers.has_seen_revocation(peer_))
     close_expired_calls(CloseReason::kRevoked, now);
   is_pool_impaired_ |= now - context_.paths.links.get_rebind_time() < kRebindDuration;

@@ -12,7 +12,6 @@
 #include <tuple>
 
 #include "base/random.h"
-#include "crypto/digest_serials.h"
 #include "fleet/revocation_plan.h"
 #include "platform/state/state_directory.h"
 
@@ -316,9 +315,7 @@ Result<std::vector<std::string>> FleetDirectory::enroll_devices(
   const bool is_replacement = policy == ExistingNamePolicy::kReplace;
   const Result<void> staged =
       validate_enrollments(selected, policy)
-          .and_then([&] {
-            return is_replacement ? sign_revocations(names, is_replacement) : Result<void>();
-          })
+          .and_then([&] { return is_replacement ? sign_revocations(names) : Result<void>(); })
           .and_then([&] { return stage_devices(selected, random); })
           .and_then([&] { return is_replacement ? stage_revocations(names) : Result<void>(); });
   if (!staged) return tl::unexpected(staged.error());
@@ -428,9 +425,8 @@ Result<void> FleetDirectory::revoke_devices(std::span<const std::string> names,
     if (!allows_unknown_names) return make_not_enrolled_error(name);
     if (auto result = validate_device_name(name); !result) return result;
   }
-  return sign_revocations(names, /*is_replacement=*/false).and_then([&] {
-    return commit_map_change(*authority_.get_pool_map());
-  });
+  return sign_revocations(names).and_then(
+      [&] { return commit_map_change(*authority_.get_pool_map()); });
 }
 
 Result<void> FleetDirectory::complete_revocations() {
@@ -487,17 +483,13 @@ bool FleetDirectory::is_known_name(const std::string& name) const {
          revocations.get_revocation_time_ms(compute_device_id(name)) != 0;
 }
 
-Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names,
-                                              bool is_replacement) {
+Result<void> FleetDirectory::sign_revocations(std::span<const std::string> names) {
   const RevocationSet& current = authority_.get_pool_map()->get_revocations();
-  RevocationSet plan = plan_revocations(names, certificates_, current, read_unix_time_ms());
-  if (is_replacement) {
-    std::ranges::transform(plan.names, std::back_inserter(plan.serials),
-                           compute_replacement_serial);
-  }
-  return authority_.add_revocations(std::move(plan)).map([&] {
-    for (const std::string& name : names) unverified_revocations_[name] = 0;
-  });
+  return authority_
+      .add_revocations(plan_revocations(names, certificates_, current, read_unix_time_ms()))
+      .map([&] {
+        for (const std::string& name : names) unverified_revocations_[name] = 0;
+      });
 }
 
 Result<void> FleetDirectory::stage_revocations(std::span<const std::string> names) {
@@ -598,12 +590,6 @@ Result<void> FleetDirectory::validate_enrollments(std::span<const Enrollment> en
           fmt::format("the public key for '{}' already belongs to device '{}', or did; run "
                       "'roamlink fleet keygen' with a new state directory",
                       name, key_owners[*public_key]));
-    }
-    if (public_key && authority_.get_pool_map()->is_revoked(compute_key_serial(*public_key))) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        fmt::format("the public key for '{}' has the digest of a revoked key; run "
-                                    "'roamlink fleet keygen' with a new state directory",
-                                    name));
     }
   }
   return {};

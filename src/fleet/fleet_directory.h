@@ -97,8 +97,7 @@ class FleetDirectory {
   [[nodiscard]] Result<void> stage_devices(std::span<const Enrollment> enrollments,
                                            RandomSource& random);
   /// Signs, in memory, a map that revokes every certificate of `names`, and marks them unverified.
-  [[nodiscard]] Result<void> sign_revocations(std::span<const std::string> names,
-                                              bool is_replacement);
+  [[nodiscard]] Result<void> sign_revocations(std::span<const std::string> names);
   /// Stages the files that must change together with the certificates of the replaced `names`.
   [[nodiscard]] Result<void> stage_revocations(std::span<const std::string> names);
   /// Stores the unverified names, and then the number of revocations that they cover.

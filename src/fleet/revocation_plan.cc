@@ -8,8 +8,6 @@
 #include <map>
 #include <ranges>
 
-#include "crypto/digest_serials.h"
-
 namespace roamlink {
 
 std::uint64_t read_unix_time_ms() {
@@ -29,7 +27,6 @@ RevocationSet plan_revocations(std::span<const std::string> names, const IssuedC
     if (entry == last_times_ms.end()) return;
     entry->second = std::max(entry->second, certificate.last_revocation_time_ms);
     plan.serials.push_back(certificate.serial);
-    plan.serials.push_back(compute_key_serial(certificate.public_key));
     // A restored directory may know a predecessor only from the certificate of its replacement.
     std::ranges::copy(certificate.replaced_serials, std::back_inserter(plan.serials));
   });

@@ -17,8 +17,8 @@ namespace roamlink {
 /// Returns the Unix time in milliseconds, or 0 if the system clock is before 1970.
 [[nodiscard]] std::uint64_t read_unix_time_ms();
 
-/// Returns the revocations of `names` and of all their known serials and keys, in any order. The
-/// time of each is `now_ms`, or else the lowest that is above those in `issued` and `current`.
+/// Returns the revocations of `names` and of all their known serials, in any order. The time of
+/// each is `now_ms`, or else the lowest that is above those in `issued` and `current`.
 [[nodiscard]] RevocationSet plan_revocations(std::span<const std::string> names,
                                              const IssuedCertificates& issued,
                                              const RevocationSet& current, std::uint64_t now_ms);

@@ -181,11 +181,8 @@ TimePoint Coordinator::get_next_timeout() const {
 RegistryReply Coordinator::build_success_reply(const Operation& operation) {
   const RecordView record = operation.record ? operation.record->get_view() : RecordView();
   if (operation.kind != RegistryRequestKind::kLookup) {
-    const bool is_update = operation.kind == RegistryRequestKind::kUpdate;
-    context_.counters.update_count += is_update ? 1 : 0;
-    return {.status = RegistryReplyStatus::kVersion,
-            .version = record.version,
-            .unix_time_ms = is_update ? 0 : context_.read_unix_time_ms()};
+    context_.counters.update_count += operation.kind == RegistryRequestKind::kUpdate ? 1 : 0;
+    return {.status = RegistryReplyStatus::kVersion, .version = record.version};
   }
   ++context_.counters.lookup_count;
   if (!operation.record) return {.status = RegistryReplyStatus::kNotFound};

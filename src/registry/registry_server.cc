@@ -37,8 +37,7 @@ class RegistryServer::Implementation {
                  .start_id = generate_random<std::uint64_t>(random) | 1,  // 0 means unknown.
                  .next_request_id = generate_random<std::uint64_t>(random),
                  .votes_before_fsync = options.votes_before_fsync,
-                 .skips_recovery = options.skips_recovery,
-                 .read_unix_time_ms = options.read_unix_time_ms},
+                 .skips_recovery = options.skips_recovery},
         map_exchange_(pool_, transport_),
         synchronizer_(context_, now),
         voter_(context_, synchronizer_),

@@ -19,8 +19,6 @@ struct RegistryOptions {
   /// on only to test that the simulator detects it; see journal/link-models.md.
   bool votes_before_fsync = false;
   bool skips_recovery = false;
-  /// Returns the wall clock, from which a device without a record continues its versions.
-  std::uint64_t (*read_unix_time_ms)() = []() -> std::uint64_t { return 0; };
 };
 
 /// The registry of one server. Performs no I/O and reads no clock. Not thread-safe.

@@ -26,7 +26,6 @@ struct ReplicaContext {
   /// See RegistryOptions.
   const bool votes_before_fsync = false;
   const bool skips_recovery = false;
-  std::uint64_t (*const read_unix_time_ms)() = nullptr;
 
   std::uint64_t generate_request_id() { return next_request_id++; }
 };

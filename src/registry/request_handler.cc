@@ -14,6 +14,13 @@ constexpr std::size_t kMaxOperationCount = 32'768;
 /// Keeps a stolen device from using up the versions of its name before it is revoked.
 constexpr std::uint64_t kMaxVersionIncrement = 1'000'000 * kVersionsPerGeneration;
 
+/// A device that got its pool keys before its name was revoked must not register.
+bool has_revoked_certificate(const RegistryRequest& request, const PoolMap& map) {
+  if (request.certificate.empty()) return false;
+  const std::optional<Certificate> certificate = decode_certificate(request.certificate);
+  return certificate && map.is_revoked(*certificate);
+}
+
 }  // namespace
 
 RequestHandler::RequestHandler(ReplicaContext& context, Coordinator& coordinator,
@@ -25,8 +32,7 @@ RequestHandler::RequestHandler(ReplicaContext& context, Coordinator& coordinator
       devices_(devices),
       is_shedding_enabled_(is_shedding_enabled),
       retry_after_budget_(kRetryAftersPerSecond, kRetryAfterBurstCount),
-      handshakes_(context, replies),
-      name_revocations_(context.pool.get_identity().authority_key) {}
+      handshakes_(context, replies) {}
 
 void RequestHandler::handle_datagram(const Route& route, MutableByteView datagram,
                                      Duration queueing_delay, TimePoint now) {
@@ -100,12 +106,7 @@ void RequestHandler::dispatch_request(const Requester& requester,
   const PoolMap& map = *context_.pool.get_map();
   const DeviceId device =
       request.kind == RegistryRequestKind::kLookup ? request.peer : header.device;
-  using Verdict = NameRevocationChecker::Verdict;
-  const Verdict verdict =
-      map.is_revoked(header.serial)
-          ? Verdict::kRevoked
-          : name_revocations_.check_sender(map, header.device, header.serial, request.certificate);
-  if (verdict == Verdict::kRevoked) {
+  if (map.is_revoked(header.serial) || has_revoked_certificate(request, map)) {
     ++context_.counters.dropped_datagrams.unauthenticated_count;
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kRevoked});
   } else if (!request.versions.overlaps(kSupportedVersions)) {
@@ -114,8 +115,6 @@ void RequestHandler::dispatch_request(const Requester& requester,
   } else if (request.kind == RegistryRequestKind::kReadPoolMap) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kPoolMapChunk,
                                     .chunk = context_.pool.get_device_map_chunk(request.range)});
-  } else if (verdict == Verdict::kCertificateRequired) {
-    replies_.send_reply(requester, {.status = RegistryReplyStatus::kCertificateRequired});
   } else if (header.server != context_.pool.get_own_id() || !may_coordinate(device)) {
     replies_.send_reply(requester, {.status = RegistryReplyStatus::kWrongServer});
   } else if (request.kind != RegistryRequestKind::kLookup && is_replaced(header)) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "crypto/name_revocation_checker.h"
 #include "registry/coordinator.h"
 #include "registry/load_shedder.h"
 #include "registry/pool_handshake_responder.h"
@@ -47,7 +46,6 @@ class RequestHandler {
   LoadShedder shedder_;
   TokenBucket retry_after_budget_;
   PoolHandshakeResponder handshakes_;
-  NameRevocationChecker name_revocations_;
 };
 
 }  // namespace roamlink

@@ -190,14 +190,8 @@ void BindingTable::remove_expired(TimePoint now) {
                  [&](const auto& entry) { return now - entry.second.proof_time > kLifetime; });
 }
 
-void BindingTable::remove_revoked(const PoolMap& pool_map,
-                                  NameRevocationChecker& name_revocations) {
-  remove_bindings_if([&](const Binding& binding) {
-    return pool_map.is_revoked(binding.serial) ||
-           name_revocations.check_sender(pool_map, binding.device, binding.serial,
-                                         find_certificate(binding.device)) !=
-               NameRevocationChecker::Verdict::kValid;
-  });
+void BindingTable::remove_revoked(const PoolMap& pool_map) {
+  remove_bindings_if([&](const Binding& binding) { return pool_map.is_revoked(binding.serial); });
 }
 
 }  // namespace roamlink

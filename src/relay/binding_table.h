@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/time_util.h"
-#include "crypto/name_revocation_checker.h"
 #include "crypto/pool_map.h"
 #include "relay/hop_link.h"
 #include "relay/relay_types.h"
@@ -106,8 +105,7 @@ class BindingTable {
   void store_certificate(DeviceId device, ByteView certificate);
 
   void remove_expired(TimePoint now);
-  /// Also removes the bindings of a revoked name for which no later certificate is known.
-  void remove_revoked(const PoolMap& pool_map, NameRevocationChecker& name_revocations);
+  void remove_revoked(const PoolMap& pool_map);
 
   [[nodiscard]] std::size_t get_binding_count() const { return bindings_.size(); }
   [[nodiscard]] std::size_t get_device_count() const { return devices_.size(); }

@@ -41,7 +41,6 @@ RelayServer::RelayServer(const ServerIdentity& identity, RandomSource& random,
     : server_id_(identity.server_id),
       pool_secret_(identity.pool_secret),
       pool_map_(identity.pool_map),
-      name_revocations_(identity.authority_key),
       cookies_(random),
       observe_address_(std::move(observe_address)),
       dispatch_datagram_(std::move(dispatch_datagram)) {}
@@ -50,7 +49,7 @@ void RelayServer::set_pool_map(std::shared_ptr<const PoolMap> pool_map, TimePoin
   const bool has_same_servers = pool_map->get_servers() == pool_map_->get_servers();
   pool_map_ = std::move(pool_map);
   forwarding_keys_.clear();
-  bindings_.remove_revoked(*pool_map_, name_revocations_);
+  bindings_.remove_revoked(*pool_map_);
   flows_.remove_revoked(*pool_map_);
   if (has_same_servers) return;
   update_leases();
@@ -250,14 +249,6 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
     ++stats_.malformed_count;
     return;
   }
-  using Verdict = NameRevocationChecker::Verdict;
-  const Verdict verdict = name_revocations_.check_sender(*pool_map_, request.device, request.serial,
-                                                         request.certificate);
-  if (verdict == Verdict::kRevoked) {
-    ++stats_.unauthenticated_count;
-    return;
-  }
-  if (verdict == Verdict::kCertificateRequired) return request_certificate(request, key, input);
   const TimePoint now = input.now;
   const BindingId id = make_binding_id(request.device, request.link);
   const Binding* previous = bindings_.find_binding(id);
@@ -299,23 +290,6 @@ void RelayServer::handle_request(const BindRequest& request, const Input& input)
                    {input.flow, TrafficClass::kCheck, seal_relay_message(response, key, buffer_)},
                    input.arrival_time);
   release_packets(binding, outcome == Outcome::kBound, now);
-}
-
-void RelayServer::request_certificate(const BindRequest& request, const SymmetricKey& key,
-                                      const Input& input) {
-  BindResponse response{request.link, request.sequence, BindStatus::kChallenge,
-                        cookies_.issue_cookie(request.serial, input.flow, input.now),
-                        input.flow.remote};
-  response.features = request.features & kSupportedFeatures;
-  if (!cookies_.verify_cookie(request.cookie, request.serial, input.flow, input.now)) {
-    return send_reply(response, request.serial, key, input);
-  }
-  response.status = BindStatus::kProvenWithoutCertificate;
-  response.time = {input.now.time_since_epoch() + wall_clock_offset_, max_wall_clock_error_};
-  response.pool_map_epoch = pool_map_->get_epoch();
-  enqueue_datagram(request.serial,
-                   {input.flow, TrafficClass::kCheck, seal_relay_message(response, key, buffer_)},
-                   input.arrival_time);
 }
 
 bool RelayServer::store_certificate(const BindRequest& request) {

@@ -11,7 +11,6 @@
 
 #include "base/paced_rounds.h"
 #include "crypto/identity.h"
-#include "crypto/name_revocation_checker.h"
 #include "crypto/relay_authentication.h"
 #include "relay/address_cookies.h"
 #include "relay/binding_table.h"
@@ -145,9 +144,6 @@ class RelayServer final : private Downlink::Output {
   /// Returns false if the packet must wait for a proof.
   bool forward_to_binding(Binding& binding, const ForwardRequest& request, const Input& input);
   void send_proof_request(const BoundAddress& address, TimePoint now, bool requires_cookie = false);
-  /// Answers an authentic `request` without binding it, and asks a proven address for the
-  /// device's certificate.
-  void request_certificate(const BindRequest& request, const SymmetricKey& key, const Input& input);
   /// Stores the certificate in `request`, and returns whether the relay now has one.
   bool store_certificate(const BindRequest& request);
   /// Forwards the held packets that a proof of `binding` has made deliverable.
@@ -165,7 +161,6 @@ class RelayServer final : private Downlink::Output {
   ServerId server_id_;
   SymmetricKey pool_secret_;
   std::shared_ptr<const PoolMap> pool_map_;
-  NameRevocationChecker name_revocations_;
   AddressCookies cookies_;
   AddressObserver observe_address_;
   ShardDispatcher dispatch_datagram_;

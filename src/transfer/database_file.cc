@@ -17,8 +17,6 @@ constexpr int kPageSize = 1024;
 constexpr int kCheckpointPageCount = 512;
 /// Holds a log up to its checkpoint, or about 2,000 more records with short paths.
 constexpr std::uint64_t kPreallocatedSize = 576 << 10;
-/// What a preallocation leaves for the other files of the state directory, such as revocations.
-constexpr std::uint64_t kKeptFreeSize = 256 << 10;
 constexpr const char* kLogSuffix = "-wal";
 
 Result<void> sync_file(FileSystem& file_system, const std::string& path) {
@@ -27,15 +25,11 @@ Result<void> sync_file(FileSystem& file_system, const std::string& path) {
   });
 }
 
-/// Has no effect, and fails, unless kKeptFreeSize bytes stay free.
 Result<void> extend_file(FileSystem& file_system, const std::string& path, std::uint64_t size) {
   return file_system.get_info(path).and_then([&](const FileInfo& info) -> Result<void> {
     if (info.size >= size) return {};
     return file_system.open_file(path, OpenMode::kWrite).and_then([&](const auto& file) {
-      // FileSystem::get_free_bytes omits up to 256 MiB, so only a write shows what fits.
-      Result<void> written = file->write(info.size, Bytes(size - info.size + kKeptFreeSize));
-      std::ignore = file->truncate(written ? size : info.size);
-      return written;
+      return file->write(info.size, Bytes(size - info.size));
     });
   });
 }

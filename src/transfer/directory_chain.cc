@@ -40,10 +40,10 @@ Result<void> try_stored_names(const Directory& directory, std::string_view compo
 }  // namespace
 
 Result<DirectoryChain> DirectoryChain::open(FileSystem& file_system, const std::string& root,
-                                            std::string_view relative_path, Filter keeps_open) {
+                                            std::string_view relative_path) {
   Result<std::shared_ptr<Directory>> directory = file_system.open_directory(root);
   if (!directory) return tl::unexpected(directory.error());
-  DirectoryChain chain(std::move(*directory), std::move(keeps_open));
+  DirectoryChain chain(std::move(*directory));
   for (const std::string& name : split_path(relative_path)) {
     const Result<void> opened = chain.open_subdirectory(name);
     if (opened) continue;
@@ -60,9 +60,6 @@ Result<DirectoryChain> DirectoryChain::open(FileSystem& file_system, const std::
 Result<void> DirectoryChain::open_subdirectory(const std::string& name) {
   return get_last_directory().open_subdirectory(name).map(
       [&](std::shared_ptr<Directory> directory) {
-        if (staging_index_ + 1 < directories_.size() && !keeps_open_(get_last_directory())) {
-          directories_.pop_back();
-        }
         if (directory->is_mount_point()) staging_index_ = directories_.size();
         directories_.push_back(std::move(directory));
         relative_path_ = join_path(relative_path_, name);
@@ -71,19 +68,19 @@ Result<void> DirectoryChain::open_subdirectory(const std::string& name) {
 
 Result<void> DirectoryChain::create_subdirectories(std::string_view name) {
   for (const std::string& component : split_path(name)) {
-    const std::shared_ptr<Directory> parent = directories_.back();
+    Directory& parent = get_last_directory();
     const auto open_or_create = [&](const std::string& stored_name) {
       Result<void> opened = open_subdirectory(stored_name);
       if (opened || opened.error().code != ErrorCode::kNotFound) return opened;
-      Result<void> created = parent->create_subdirectory(stored_name);
+      Result<void> created = parent.create_subdirectory(stored_name);
       if (!created && created.error().code != ErrorCode::kAlreadyExists) return created;
       return open_subdirectory(stored_name);
     };
     // An existing directory is synced too, because its creator may not have done so yet.
-    Result<void> result = try_stored_names(*parent, component, open_or_create).and_then([&] {
-      const bool is_skipped =
-          get_staging_directory() == parent || get_staging_directory() == directories_.back();
-      return is_skipped ? Result<void>() : parent->sync();
+    Result<void> result = try_stored_names(parent, component, open_or_create).and_then([&] {
+      const bool is_skipped = get_staging_directory().get() == &parent ||
+                              get_staging_directory() == directories_.back();
+      return is_skipped ? Result<void>() : parent.sync();
     });
     if (!result) return result;
   }

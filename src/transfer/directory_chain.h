@@ -10,26 +10,21 @@
 
 namespace roamlink {
 
-/// An open directory and its subdirectories along one path. All methods block, and none follows a
-/// symbolic link below the first directory or replaces an entry.
-///
-/// A path can have hundreds of components, so only the first directory, the last one, mount points
-/// and those that a Filter selects stay open.
+/// An open directory and its open subdirectories along one path. All methods block, and none
+/// follows a symbolic link below the first directory or replaces an entry.
 class DirectoryChain {
  public:
   using Directories = std::vector<std::shared_ptr<Directory>>;
-  using Filter = std::function<bool(Directory&)>;
 
   /// Opens `root`, and as much of `relative_path` as consists of directories.
   static Result<DirectoryChain> open(FileSystem& file_system, const std::string& root,
-                                     std::string_view relative_path, Filter keeps_open);
+                                     std::string_view relative_path);
 
   /// Extends the chain by the directories of the transfer name `name`, under the first stored names
   /// that are usable. Creates the missing ones, which are durable once the caller has synced the
   /// staging directory. Fails with kNotFound if another program removes one meanwhile.
   Result<void> create_subdirectories(std::string_view name);
 
-  /// Returns the open directories, in the order of the path.
   [[nodiscard]] const Directories& get_directories() const { return directories_; }
   [[nodiscard]] Directory& get_last_directory() const { return *directories_.back(); }
   /// Returns the path of the last directory below the first one.
@@ -38,19 +33,17 @@ class DirectoryChain {
   [[nodiscard]] const std::shared_ptr<Directory>& get_staging_directory() const {
     return directories_[staging_index_];
   }
-  /// Returns the last open directory that has the entry `name`, or null.
+  /// Returns the last directory that has the entry `name`, or null.
   [[nodiscard]] Result<std::shared_ptr<Directory>> find_entry(const std::string& name) const;
   /// Returns whether the path of the last directory still leads to it.
   [[nodiscard]] bool is_at_its_path(FileSystem& file_system) const;
 
  private:
-  DirectoryChain(std::shared_ptr<Directory> root, Filter keeps_open)
-      : directories_{std::move(root)}, keeps_open_(std::move(keeps_open)) {}
+  explicit DirectoryChain(std::shared_ptr<Directory> root) : directories_{std::move(root)} {}
 
   Result<void> open_subdirectory(const std::string& name);
 
   Directories directories_;
-  Filter keeps_open_;
   std::string relative_path_;
   std::size_t staging_index_ = 0;
 };

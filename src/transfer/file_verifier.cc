@@ -26,8 +26,7 @@ Result<FileVerifier::Verdict> FileVerifier::verify_next_part() {
 }
 
 bool FileVerifier::is_unchanged() const {
-  Result<FileInfo> info = directory_->get_info(name_);
-  if (info && ignores_status_changes_) info->change_stamp = initial_info_.change_stamp;
+  const Result<FileInfo> info = directory_->get_info(name_);
   return info && *info == initial_info_;
 }
 

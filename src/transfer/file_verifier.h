@@ -15,9 +15,6 @@ class FileVerifier {
   FileVerifier(std::shared_ptr<Directory> directory, std::string name, const PrefixDigest& digest)
       : directory_(std::move(directory)), name_(std::move(name)), digest_(digest) {}
 
-  /// Makes `is_unchanged` ignore the status change time, which `chmod` and `chown` also set.
-  void ignore_status_changes() { ignores_status_changes_ = true; }
-
   /// Reads the next few megabytes. A missing file, another type and another size are differences.
   Result<Verdict> verify_next_part();
   /// Returns whether the entry is still the file that was read, with no change since the first
@@ -35,7 +32,6 @@ class FileVerifier {
   std::unique_ptr<File> file_;
   FileInfo initial_info_;  ///< Valid while `file_` is not null.
   ContentHasher hasher_;
-  bool ignores_status_changes_ = false;
 };
 
 }  // namespace roamlink

@@ -70,9 +70,7 @@ void OutgoingTransfer::complete(const PrefixDigest& delivered, bool compares_sou
   record_.phase = RecordPhase::kCompleted;
   record_.is_resubmitted = record_.is_legacy = false;
   activity_time_ = progress_time_ = now;
-  // Even after an acceptance, a restored receiver can answer with the delivery of older bytes.
-  const bool is_verified = !is_source_unread_ && source_hash_ == delivered.hash;
-  if (compares_source && !input_ && !is_verified && delivered.hash != ContentHash{}) {
+  if (compares_source && !input_ && is_source_unread_ && delivered.hash != ContentHash{}) {
     stage_ = Stage::kComparing;
     comparison_ = std::make_unique<SourceComparison>(
         context_.storage, record_, std::bind_front(&OutgoingTransfer::report_hashing, this),

@@ -293,7 +293,6 @@ void OutgoingTransfer::handle_message(const TransferAcceptance& acceptance, Time
   record_.phase = RecordPhase::kTransferring;
   record_.is_resubmitted = record_.may_be_delivered = record_.is_legacy = false;
   is_source_unread_ = is_awaiting_mount_ = false;
-  source_hash_ = {};
   if (acceptance.prefix.size > record_.size) {
     return fail({TransferFailure::kSourceChanged, "the receiver has more bytes than the source"},
                 /*tells_peer=*/true, now);
@@ -404,7 +403,6 @@ void OutgoingTransfer::handle_read(const TransferResult<void>& result, TimePoint
     return fail({TransferFailure::kSourceChanged, record_.path + " differs from the bytes written"},
                 /*tells_peer=*/true, now);
   }
-  if (digest) source_hash_ = digest->hash;
   request_advance();
 }
 

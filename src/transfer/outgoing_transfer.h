@@ -41,10 +41,6 @@ class OutgoingTransfer final : public StoredTransfer,
   }
   [[nodiscard]] bool is_prepared() const { return stage_ == Stage::kPrepared; }
   [[nodiscard]] bool is_running() const { return stage_ != Stage::kStopped; }
-  /// See SourceComparison::is_repeated_by_submissions.
-  [[nodiscard]] bool is_comparison_repeated_by_submissions() const {
-    return comparison_ && comparison_->is_repeated_by_submissions();
-  }
   /// Returns whether the receiver's latest answer was that its directory is not mounted.
   [[nodiscard]] bool is_awaiting_mount() const { return is_awaiting_mount_; }
   /// Returns whether this is a queued file that resumes by itself once its source is readable and
@@ -172,8 +168,6 @@ class OutgoingTransfer final : public StoredTransfer,
   SyncToken sync_token_;                 ///< Of a submission that awaits a check of its source.
   TimePoint retry_time_ = kDistantPast;  ///< Of an offer that the receiver asked to repeat later.
   TimePoint progress_time_;              ///< Of the latest progress event, or of the attempt.
-  /// Of the whole source, once the latest accepted attempt has read it. Zeros until then.
-  ContentHash source_hash_{};
   Stage stage_ = Stage::kStopped;
   InspectionKind running_inspection_ = InspectionKind::kNone;
   InspectionKind due_inspection_ = InspectionKind::kNone;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "transfer/delivery_tag.h"
 #include "transfer/partial_path.h"
 
 namespace roamlink {
@@ -20,7 +19,6 @@ void PartialFile::close() {
   hasher_.reset();
   delivery_.reset();
   recovery_.reset();
-  earlier_delivery_.reset();
   mover_.reset();
   staging_directory_.reset();
   release_space(kMaxTransferOffset);
@@ -62,9 +60,12 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
     }
   }
   if (record_.phase != RecordPhase::kTransferring) return true;
-  const bool is_staged = file_ || (earlier_delivery_ && !mover_);
-  TransferResult<bool> is_done = is_staged ? true : stage_file(file_system, directory);
-  if (is_done.value_or(false)) is_done = open_staged_file(file_system, directory);
+  TransferResult<bool> is_done = file_ ? true : stage_file(file_system, directory);
+  if (is_done.value_or(false)) {
+    is_done = (file_ ? Result<void>() : open_file(file_system, directory))
+                  .and_then([&] { return verify_stored_bytes(file_system); })
+                  .map_error(to_receiver_error);
+  }
   if (!is_done) {
     file_.reset();
     if (staging_directory_ && record_.acknowledged.size == 0) {
@@ -73,28 +74,6 @@ TransferResult<bool> PartialFile::open(FileSystem& file_system, const std::strin
     close();
   }
   return is_done;
-}
-
-TransferResult<bool> PartialFile::open_staged_file(FileSystem& file_system,
-                                                   const std::string& directory) {
-  if (earlier_delivery_) {
-    const Result<bool> is_done = adopt_earlier_delivery(file_system);
-    if (!is_done.value_or(false) || record_.phase == RecordPhase::kCompleted) {
-      return is_done.map_error(to_receiver_error);
-    }
-  }
-  const Result<bool> is_done =
-      (file_ ? Result<void>() : open_file(file_system, directory)).and_then([&] {
-        return verify_stored_bytes(file_system);
-      });
-  if (has_error(is_done, ErrorCode::kNotFound) &&
-      ++open_attempt_count_ < kMaxDirectoryAttemptCount) {
-    // Another program has moved or removed the directory, which the next call creates again.
-    suspend(file_system);
-    return false;
-  }
-  if (is_done.value_or(true)) open_attempt_count_ = 0;
-  return is_done.map_error(to_receiver_error);
 }
 
 TransferResult<DirectoryChain> PartialFile::open_destination(FileSystem& file_system,
@@ -106,7 +85,7 @@ TransferResult<DirectoryChain> PartialFile::open_destination(FileSystem& file_sy
   }
   return record_writer_.get_store()
       .prepare_directory(file_system, root)
-      .and_then([&] { return DirectoryChain::open(file_system, root, "", nullptr); })
+      .and_then([&] { return DirectoryChain::open(file_system, root, ""); })
       .map_error(to_receiver_error);
 }
 
@@ -119,7 +98,6 @@ TransferResult<bool> PartialFile::stage_file(FileSystem& file_system,
     const auto chain = open_destination(file_system, directory, Subdirectories::kExisting);
     if (!chain) return tl::unexpected(chain.error());
     staging_directory_ = receive_directory_->share_directory(chain->get_staging_directory());
-    find_earlier_delivery(*chain, directory);
     if (!is_stored()) return true;
     const auto source = open_staging_chain(file_system, record_.path, record_)
                             .and_then([&](const std::optional<DirectoryChain>& former) {
@@ -232,10 +210,9 @@ TransferResult<bool> PartialFile::append(FileSystem& file_system,
     std::ignore = abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
     return true;
   }
-  const bool is_file_complete = final_digest && record_.kind != TransferKind::kStream;
-  if (is_file_complete) write_delivery_tag(*file_, record);
   result = result.and_then([&] { return file_->sync(); });
   // The delivery of a file syncs its directory.
+  const bool is_file_complete = final_digest && record_.kind != TransferKind::kStream;
   if (result && !is_file_complete && !std::exchange(is_entry_synced_, true)) {
     result = staging_directory_->sync();
   }

@@ -67,14 +67,6 @@ class PartialFile {
   struct Delivery {
     TransferRecord record;  ///< In RecordPhase::kTransferring.
     FileVerifier verifier;
-    unsigned change_count = 0;  ///< Of the reads that matched, but during which the file changed.
-  };
-
-  /// A file that has this transfer's tag, although the record does not show its delivery.
-  struct EarlierDelivery {
-    TransferRecord record;  ///< In RecordPhase::kCompleted.
-    std::shared_ptr<Directory> final_directory;
-    FileVerifier verifier;
   };
 
   /// The search for the result of an interrupted rename.
@@ -100,17 +92,12 @@ class PartialFile {
                           std::uint64_t size);
   /// Returns `error` the first time, with `consequence`. The second time, it counts as permanent.
   TransferResult<void> fail_once(TransferError error, std::string_view consequence);
-  /// Continues `open` after `stage_file`.
-  TransferResult<bool> open_staged_file(FileSystem& file_system, const std::string& directory);
   Result<void> open_file(FileSystem& file_system, const std::string& directory);
   Result<bool> verify_stored_bytes(FileSystem& file_system);
   Result<void> reserve_space(FileSystem& file_system, std::uint64_t size);
   void release_space(std::uint64_t size);
 
-  void find_earlier_delivery(const DirectoryChain& chain, const std::string& root);
-  /// Completes the transfer if the file of `earlier_delivery_` still has the delivered bytes.
-  Result<bool> adopt_earlier_delivery(FileSystem& file_system);
-  void start_delivery(TransferRecord record, unsigned change_count = 0);
+  void start_delivery(TransferRecord record);
   TransferResult<bool> continue_delivery(FileSystem& file_system);
   TransferResult<void> deliver_directory(FileSystem& file_system);
   Result<DeliveryStep> deliver_stream(FileSystem& file_system);
@@ -137,12 +124,10 @@ class PartialFile {
   std::optional<ContentHasher> hasher_;           ///< Has a value while `file_` is not null.
   std::unique_ptr<Delivery> delivery_;
   std::unique_ptr<Recovery> recovery_;
-  std::unique_ptr<EarlierDelivery> earlier_delivery_;
   std::unique_ptr<FileMover> mover_;
   std::unique_ptr<SpoolReader> spool_reader_;
   unsigned failed_verification_count_ = 0;
-  unsigned open_attempt_count_ = 0;  ///< Of those in a row that a moved directory interrupted.
-  bool is_entry_synced_ = false;     ///< The entry of `file_` in its directory.
+  bool is_entry_synced_ = false;  ///< The entry of `file_` in its directory.
   bool has_failed_once_ = false;
   bool is_rename_durable_ = false;  ///< Only the save of RecordPhase::kCompleted remains.
   /// In RecordPhase::kPublishing: whether the file was renamed, if that is known.

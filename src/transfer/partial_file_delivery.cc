@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "transfer/delivery_tag.h"
 #include "transfer/file_names.h"
 #include "transfer/partial_file.h"
 #include "transfer/partial_path.h"
@@ -19,43 +18,9 @@ Result<void> sync_if_present(Directory* directory) {
 
 }  // namespace
 
-void PartialFile::find_earlier_delivery(const DirectoryChain& chain, const std::string& root) {
-  if (record_.kind != TransferKind::kFile ||
-      chain.get_relative_path() != get_preferred_path(get_directory_part(record_))) {
-    return;
-  }
-  const std::shared_ptr<Directory>& directory = chain.get_directories().back();
-  const std::optional<TaggedFile> file = find_tagged_file(*directory, record_);
-  if (!file) return;
-  TransferRecord record = record_;
-  record.phase = RecordPhase::kCompleted;
-  record.acknowledged = file->digest;
-  record.path = root;
-  record.stored_name = join_path(chain.get_relative_path(), file->name);
-  earlier_delivery_ = std::make_unique<EarlierDelivery>(
-      EarlierDelivery{std::move(record), directory, {directory, file->name, file->digest}});
-}
-
-Result<bool> PartialFile::adopt_earlier_delivery(FileSystem& file_system) {
-  const auto verdict = earlier_delivery_->verifier.verify_next_part();
-  if (verdict == FileVerifier::Verdict::kUnfinished) return false;
-  const std::unique_ptr<EarlierDelivery> delivery = std::move(earlier_delivery_);
-  // An edited or unreadable file may also be a damaged one, so the transfer then continues.
-  if (verdict != FileVerifier::Verdict::kMatches) return true;
-  return delivery->final_directory->sync()
-      .and_then([&] { return save_record(file_system, delivery->record); })
-      .map([&] {
-        std::ignore = remove_bytes(file_system);
-        return true;
-      });
-}
-
-void PartialFile::start_delivery(TransferRecord record, unsigned change_count) {
+void PartialFile::start_delivery(TransferRecord record) {
   FileVerifier verifier(staging_directory_, get_partial_name(record.id), record.acknowledged);
-  // The repeated read covers a writer that has restored the modification time.
-  if (change_count > 0) verifier.ignore_status_changes();
-  delivery_ =
-      std::make_unique<Delivery>(Delivery{std::move(record), std::move(verifier), change_count});
+  delivery_ = std::make_unique<Delivery>(Delivery{std::move(record), std::move(verifier)});
 }
 
 TransferResult<bool> PartialFile::publish(FileSystem& file_system) {
@@ -84,15 +49,13 @@ TransferResult<bool> PartialFile::continue_delivery(FileSystem& file_system) {
     const Result<bool> is_moved = mover_->move_next_part();
     if (!is_moved.value_or(false)) return is_moved.map_error(to_receiver_error);
     staging_directory_ = std::exchange(mover_, nullptr)->get_target();
-    // A copy lacks the tag.
-    const auto file = staging_directory_->open_file(get_partial_name(record_.id), OpenMode::kWrite);
-    if (file) write_delivery_tag(**file, delivery_->record);
     start_delivery(delivery_->record);
   }
   const auto verdict = delivery_->verifier.verify_next_part();
   if (!verdict) return tl::unexpected(to_receiver_error(verdict.error()));
   if (*verdict == FileVerifier::Verdict::kUnfinished) return false;
-  if (*verdict == FileVerifier::Verdict::kMatches) {
+  const bool has_matched = *verdict == FileVerifier::Verdict::kMatches;
+  if (has_matched) {
     const TransferResult<DeliveryStep> step =
         record_.kind == TransferKind::kFile
             ? deliver_file(file_system)
@@ -100,20 +63,15 @@ TransferResult<bool> PartialFile::continue_delivery(FileSystem& file_system) {
     if (step != DeliveryStep::kFileChanged) {
       return step.map([](DeliveryStep value) { return value == DeliveryStep::kDelivered; });
     }
-    // The change may have been one of the metadata only.
-    if (const unsigned count = delivery_->change_count + 1; count < kMaxFailedVerificationCount) {
-      start_delivery(delivery_->record, count);
-      return false;
-    }
-    std::ignore = save_record(file_system, delivery_->record);
-    return make_transfer_error(
-        TransferFailure::kReceiverIoError,
-        fmt::format("another program keeps modifying {}",
-                    get_partial_path(staging_directory_->get_path(), record_.id)));
   }
   if (++failed_verification_count_ == kMaxFailedVerificationCount) {
     std::ignore = abandon(file_system, TransferFailure::kHashMismatch, /*keeps_bytes=*/false);
     return true;
+  }
+  if (has_matched) {
+    // The change may have been one of the metadata only.
+    start_delivery(delivery_->record);
+    return false;
   }
   // The next `open` finds which bytes are lost.
   return save_record(file_system, delivery_->record)

@@ -67,13 +67,9 @@ TransferResult<DirectoryChain> ReceiveDirectory::open_destination(FileSystem& fi
                                                                   Subdirectories subdirectories) {
   const std::string preferred_path = get_preferred_path(name);
   const bool creates_all = subdirectories == Subdirectories::kAll;
-  const auto has_identity = [store = store_](Directory& directory) {
-    return store->get_directory_identities().contains(normalize_path(directory.get_path()));
-  };
   const auto open_chain = [&] {
     Result<DirectoryChain> chain = store_->prepare_directory(file_system, path).and_then([&] {
-      return DirectoryChain::open(file_system, path, creates_all ? "" : preferred_path,
-                                  has_identity);
+      return DirectoryChain::open(file_system, path, creates_all ? "" : preferred_path);
     });
     if (!chain) return chain;
     // A mount can vanish after `check_mounts`, so the open directories decide.

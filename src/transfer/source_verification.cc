@@ -1,27 +1,8 @@
 #include "transfer/source_verification.h"
 
-#include "transfer/extended_file.h"
 #include "transfer/source_inspection.h"
 
 namespace roamlink {
-namespace {
-
-/// Returns the FileInfo of `path` if every later write changes it. `tracked_info` is the former
-/// result.
-Result<std::optional<FileInfo>> track_source(FileSystem& file_system, const std::string& path,
-                                             const std::optional<FileInfo>& tracked_info) {
-  return file_system.open_file(path, OpenMode::kRead).and_then([&](const auto& file) {
-    // In the opposite order, a write between the two steps would hide later ones to its page.
-    return file->get_info().map([&](const FileInfo& info) {
-      auto* const extended = dynamic_cast<ExtendedFile*>(file.get());
-      const bool is_tracked =
-          info == tracked_info || (extended != nullptr && extended->track_writes());
-      return is_tracked ? std::optional(info) : std::nullopt;
-    });
-  });
-}
-
-}  // namespace
 
 void verify_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader,
                    const PrefixDigest& prefix, const HashingCallback& report_hashing,
@@ -61,16 +42,16 @@ void SourceComparison::handle_submission(TimePoint now) {
 void SourceComparison::check_source(TimePoint now) {
   is_outdated_ = false;
   tasks_.run_task(
-      [record = record_, is_repetition = read_count_ > 0, tracked_info = tracked_info_](
-          FileSystem& file_system) -> TransferResult<std::optional<FileInfo>> {
+      [record = record_](FileSystem& file_system) -> TransferResult<FileInfo> {
         const Inspection inspection = inspect_record(file_system, record, /*is_submission=*/false);
         if (inspection.error) return tl::unexpected(*inspection.error);
-        if (!is_repetition) return std::nullopt;
-        return track_source(file_system, record.path, tracked_info).map_error(to_source_error);
+        return file_system.open_file(record.path, OpenMode::kRead)
+            .and_then([](const auto& file) { return file->get_info(); })
+            .map_error(to_source_error);
       },
-      [this](const TransferResult<std::optional<FileInfo>>& info, TimePoint time) {
+      [this](const TransferResult<FileInfo>& info, TimePoint time) {
         if (!info) return finish_check(tl::unexpected(info.error()), time);
-        if (std::exchange(tracked_info_, *info) == *info && tracked_info_) {
+        if (std::exchange(compared_info_, *info) == *info && read_count_ > 1) {
           return finish_check({}, time);
         }
         read_source(time);

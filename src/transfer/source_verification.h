@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 
 #include "transfer/source_reader.h"
 #include "transfer/task_scope.h"
@@ -24,8 +23,8 @@ void close_source(TaskScope& tasks, const std::shared_ptr<SourceReader>& reader,
 /// Compares a source with the bytes that were delivered.
 ///
 /// A match holds for the latest submission. The first submission during a comparison repeats it.
-/// So do later ones, unless the file system tracks all writes and the file has the inode and the
-/// status change time of the compared file. That lets frequent submissions get a result.
+/// Later ones repeat it if the file's inode or its status change time, which no program can set,
+/// differs from that of the compared file; otherwise frequent submissions would prevent a result.
 class SourceComparison {
  public:
   /// `callback` gets each result, and may destroy this object.
@@ -38,13 +37,8 @@ class SourceComparison {
   /// Returns whether the source has matched for the latest submission.
   [[nodiscard]] bool is_matching() const { return is_matching_; }
 
-  /// Returns whether it was repeated, and each further submission would repeat it again.
-  [[nodiscard]] bool is_repeated_by_submissions() const {
-    return read_count_ > 1 && !tracked_info_;
-  }
-
  private:
-  /// Reads the source unless it is known to be unchanged since the start of the latest read.
+  /// Reads the source unless it is the file that a repeated comparison has read.
   void check_source(TimePoint now);
   void read_source(TimePoint now);
   void finish_check(const TransferResult<void>& result, TimePoint now);
@@ -53,8 +47,7 @@ class SourceComparison {
   TransferRecord record_;
   HashingCallback report_hashing_;
   VerificationCallback callback_;
-  /// From before the latest read, if every write since then changes it.
-  std::optional<FileInfo> tracked_info_;
+  FileInfo compared_info_;  ///< From before the latest read.
   unsigned read_count_ = 0;
   bool has_matched_ = false;
   bool is_matching_ = false;

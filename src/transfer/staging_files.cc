@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
 #include <charconv>
 
 #include "transfer/file_mover.h"
@@ -25,19 +23,6 @@ Result<void> remove_intent_marker(Directory& directory, TransferId id) {
   return remove_if_present(directory, get_intent_marker_name(id)).and_then([&](bool was_present) {
     return was_present ? directory.sync() : Result<void>();
   });
-}
-
-std::array<std::string, 3> list_content_names(TransferId id) {
-  const std::string partial_name = get_partial_name(id);
-  return {get_ready_name(id), partial_name, FileMover::get_copy_name(partial_name)};
-}
-
-bool may_have_staging_files(TransferId id, Directory& directory) {
-  const auto may_exist = [&](const std::string& name) {
-    return check_existence(directory, name).value_or(true);
-  };
-  return may_exist(get_intent_marker_name(id)) ||
-         std::ranges::any_of(list_content_names(id), may_exist);
 }
 
 Result<void> remove_from_chain(FileSystem& file_system, const std::string& root,
@@ -85,8 +70,7 @@ Result<std::optional<DirectoryChain>> open_staging_chain(FileSystem& file_system
   Result<DirectoryChain> chain =
       DirectoryChain::open(file_system, root,
                            has_final_name ? std::string(remove_last_component(record.stored_name))
-                                          : get_preferred_path(get_directory_part(record)),
-                           std::bind_front(may_have_staging_files, record.id));
+                                          : get_preferred_path(get_directory_part(record)));
   if (chain) return std::move(*chain);
   if (chain.error().code == ErrorCode::kNotFound) return std::nullopt;
   return tl::unexpected(chain.error());
@@ -141,8 +125,10 @@ Result<void> restore_partial_file(Directory& directory, TransferId id) {
 
 Result<void> remove_staging_files(Directory& directory, TransferId id) {
   Result<void> result = remove_intent_marker(directory, id);
+  const std::string partial_name = get_partial_name(id);
   bool has_removed = false;
-  for (const std::string& name : list_content_names(id)) {
+  for (const std::string& name :
+       {get_ready_name(id), partial_name, FileMover::get_copy_name(partial_name)}) {
     result = result.and_then([&] { return remove_if_present(directory, name); })
                  .map([&](bool was_present) { has_removed |= was_present; });
   }

@@ -457,8 +457,7 @@ std::optional<DeliveredFile> TransferManager::find_delivered_file(
     while (is_done && !*is_done) is_done = reader.verify_prefix(file_system, record.acknowledged);
     return is_done.has_value();
   };
-  return DeliveredFile{transfer->get_record().id, verify_source,
-                       transfer->is_comparison_repeated_by_submissions()};
+  return DeliveredFile{transfer->get_record().id, verify_source};
 }
 
 Result<TransferId> TransferManager::queue_file(std::string_view peer, std::string_view path,

@@ -6,7 +6,6 @@
 #include <limits>
 
 #include "crypto/random_sources.h"
-#include "transfer/extended_file.h"
 #include "transfer/file_names.h"
 
 namespace roamlink {
@@ -52,7 +51,7 @@ void invert_content_byte(SparseContent& content, std::uint64_t offset) {
 
 }  // namespace
 
-class VirtualFileSystem::OpenFile final : public ExtendedFile {
+class VirtualFileSystem::OpenFile final : public File {
  public:
   OpenFile(VirtualFileSystem& file_system, std::shared_ptr<Node> node)
       : file_system_(file_system), node_(std::move(node)) {}
@@ -92,9 +91,6 @@ class VirtualFileSystem::OpenFile final : public ExtendedFile {
   }
 
   Result<FileInfo> get_info() override { return describe_node(*node_); }
-
-  /// Only `invert_byte` leaves the stamps, and it stands for a write before this call.
-  bool track_writes() override { return true; }
 
   void drop_cache() override {
     const std::optional<std::uint64_t> offset = std::exchange(node_->damaged_offset, std::nullopt);

@@ -12,17 +12,11 @@ constexpr std::uint64_t kMaxDurationMs = std::uint64_t{1} << 40;
 /// A request that does not begin with this byte has no version range, and so is of version 1.
 constexpr std::uint8_t kVersionRangeMarker = 0xff;
 
-// The extension fields of a read of a record, of a map request, and of a reply.
-constexpr std::uint64_t kCertificateFieldType = 1;
+// The extension fields of a map request, and those of a reply.
 constexpr std::uint64_t kMaxSizeFieldType = 1;
 constexpr std::uint64_t kUnreplicatedFieldType = 1;
 constexpr std::uint64_t kFingerprintFieldType = 2;
 constexpr std::uint64_t kPacedDownloadFieldType = 3;
-constexpr std::uint64_t kUnixTimeFieldType = 4;
-
-bool reads_record(RegistryRequestKind kind) {
-  return kind == RegistryRequestKind::kLookup || kind == RegistryRequestKind::kReadVersion;
-}
 
 bool has_record(RegistryReplyStatus status) {
   return status == RegistryReplyStatus::kRecord || status == RegistryReplyStatus::kStaleRecord;
@@ -152,9 +146,6 @@ void encode_registry_request(const RegistryRequest& request, ByteWriter& writer)
       encode_pool_map_range(request.range, writer);
       break;
   }
-  if (reads_record(request.kind) && !request.certificate.empty()) {
-    write_extension_field(writer, kCertificateFieldType, request.certificate);
-  }
 }
 
 std::optional<RegistryRequest> decode_registry_request(ByteView plaintext) {
@@ -181,9 +172,7 @@ std::optional<RegistryRequest> decode_registry_request(ByteView plaintext) {
     default:
       reader.invalidate();
   }
-  read_extension_fields(reader, [&](std::uint64_t type, ByteView value) {
-    if (type == kCertificateFieldType && reads_record(request.kind)) request.certificate = value;
-  });
+  skip_extension_fields(reader);
   return reader.is_complete() ? std::optional(request) : std::nullopt;
 }
 
@@ -206,7 +195,6 @@ void encode_registry_reply(const RegistryReply& reply, ByteWriter& writer) {
     write_integer_field(writer, kFingerprintFieldType, reply.map_fingerprint);
   }
   if (reply.allows_paced_download) write_extension_field(writer, kPacedDownloadFieldType, {});
-  if (reply.unix_time_ms != 0) write_integer_field(writer, kUnixTimeFieldType, reply.unix_time_ms);
 }
 
 std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
@@ -230,7 +218,6 @@ std::optional<RegistryReply> decode_registry_reply(ByteView plaintext) {
       reply.map_fingerprint = ByteReader(value).read<std::uint64_t>();
     reply.is_unreplicated |= type == kUnreplicatedFieldType;
     reply.allows_paced_download |= type == kPacedDownloadFieldType;
-    if (type == kUnixTimeFieldType) reply.unix_time_ms = ByteReader(value).read<std::uint64_t>();
   });
   return reader.is_complete() ? std::optional(reply) : std::nullopt;
 }

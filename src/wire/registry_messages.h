@@ -80,12 +80,10 @@ struct PoolMapRange {
 struct RegistryRequest {
   RegistryRequestKind kind{};
   std::uint64_t version = 0;  ///< kUpdate.
-  /// kUpdate: if empty, the server keeps the one that it has. kLookup and kReadVersion: that of a
-  /// device whose name was revoked earlier.
-  ByteView certificate;
-  ByteView content;    ///< kUpdate.
-  DeviceId peer{};     ///< kLookup.
-  PoolMapRange range;  ///< kReadPoolMap.
+  ByteView certificate;       ///< kUpdate. If empty, the server keeps the one that it has.
+  ByteView content;           ///< kUpdate.
+  DeviceId peer{};            ///< kLookup.
+  PoolMapRange range;         ///< kReadPoolMap.
   /// The device's. If they do not overlap `kSupportedVersions`, no other field is decoded.
   VersionRange versions;
 };
@@ -130,8 +128,6 @@ struct RegistryReply {
   bool is_unreplicated = false;  ///< In the map of `epoch`, no other server holds records.
   /// kEpochNotice: the placement is unchanged, so no server stops before the download ends.
   bool allows_paced_download = false;
-  /// For kReadVersion: the server's wall clock, or 0 if it has none.
-  std::uint64_t unix_time_ms = 0;
 };
 
 /// Durations are whole milliseconds on the wire, rounded up so that an age is never understated.

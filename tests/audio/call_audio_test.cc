@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <cmath>
-#include <complex>
 #include <numbers>
 #include <thread>
 
@@ -206,65 +205,6 @@ TEST(CallAudioTest, ARecordingBlocksNeitherLiveSamplesNorTheEndOfATalkspurt) {
   audio->end_talkspurt();
   std::this_thread::sleep_for(20ms);
   EXPECT_FALSE(has_ended);
-}
-
-std::vector<std::int16_t> create_tone(double frequency_hz, std::size_t frame_count) {
-  std::vector<std::int16_t> tone(frame_count * kFrameSampleCount);
-  for (std::size_t index = 0; index < tone.size(); ++index) {
-    tone[index] =
-        static_cast<std::int16_t>(8192 * std::sin(2 * std::numbers::pi * frequency_hz *
-                                                  static_cast<double>(index) / kSampleRate));
-  }
-  return tone;
-}
-
-double measure_amplitude(std::span<const float> samples, double frequency_hz) {
-  std::complex<double> sum;
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    sum += double{samples[index]} * std::polar(1.0, 2 * std::numbers::pi * frequency_hz *
-                                                        static_cast<double>(index) / kSampleRate);
-  }
-  return 2 * std::abs(sum) / static_cast<double>(samples.size());
-}
-
-TEST(CallAudioTest, LiveSamplesCarryARecording) {
-  FakePeer peer;
-  const auto audio = create_audio({&peer});
-  const std::uint64_t recording = audio->submit_samples(create_tone(500, 10)).value_or(0);
-  for (int index = 0; index < 10; ++index) audio->write_samples(create_tone(1500, 1));
-  EXPECT_TRUE(audio->send_recording(recording, 1s));
-
-  ASSERT_EQ(peer.sent_frames.size(), 10);
-  SpeechDecoder decoder;
-  (void)decoder.decode_frame(peer.sent_frames.front().payload);
-  for (const Frame& frame : std::span(peer.sent_frames).subspan(1)) {
-    const std::vector<float> samples = decoder.decode_frame(frame.payload);
-    EXPECT_NEAR(measure_amplitude(samples, 500), 0.25, 0.1) << frame.sequence;
-    EXPECT_NEAR(measure_amplitude(samples, 1500), 0.25, 0.1) << frame.sequence;
-  }
-}
-
-TEST(CallAudioTest, ARecordingGoesOnAloneAndDefersTheEndOfItsTalkspurt) {
-  for (const bool is_ended : {false, true}) {
-    FakePeer peer;
-    const auto audio = create_audio({&peer});
-    const std::uint64_t recording = audio->submit_samples(create_tone(500, 10)).value_or(0);
-    audio->write_samples(create_tone(1500, 1));
-    if (is_ended) audio->end_talkspurt();
-    EXPECT_TRUE(audio->send_recording(recording, 1h));
-    EXPECT_EQ(peer.sent_frames.size(), is_ended ? 11 : 10);
-    EXPECT_EQ(std::ranges::count(peer.sent_frames, true, &Frame::ends_talkspurt), is_ended ? 1 : 0);
-  }
-}
-
-TEST(CallAudioTest, ACanceledRecordingDelaysNoOther) {
-  FakePeer peer;
-  const auto audio = create_audio({&peer});
-  const std::uint64_t first = audio->submit_samples(create_tone(500, 100)).value_or(0);
-  const std::uint64_t second = audio->submit_samples(create_tone(500, 6)).value_or(0);
-  audio->cancel_recording(first);
-  EXPECT_TRUE(audio->send_recording(second, 1h));
-  EXPECT_EQ(peer.sent_frames.size(), 6);
 }
 
 TEST(CallAudioTest, RejectsAnotherFormatExceptInAGroup) {

@@ -109,25 +109,6 @@ TEST(PlayoutBufferTest, WithTheCodecDelayAsMarginNoAudioIsOlderThanTheDeadline) 
   }
 }
 
-TEST(PlayoutBufferTest, StartsABurstEarlyEnoughForItsLastFrame) {
-  const Bytes packet =
-      SpeechEncoder().encode_frame(std::vector<float>(kFrameSampleCount), kDefaultMaxSpeechBitrate);
-  for (const std::uint64_t burst_size : {5, 25}) {
-    PlayoutBuffer buffer(1s);
-    std::vector<float> block(kFrameSampleCount);
-    for (std::uint64_t index = 0; index < 200; ++index) {
-      const TimePoint now = kStartTime + static_cast<int>(index) * kFrameDuration;
-      if (index < 100 && index % burst_size == 0) {
-        for (std::uint64_t offset = 0; offset < burst_size; ++offset) {
-          buffer.add_frame({index + offset, now, packet});
-        }
-      }
-      buffer.mix_samples({.start_time = now}, block);
-    }
-    EXPECT_EQ(buffer.take_late_frame_count(), 0) << burst_size;
-  }
-}
-
 TEST(PlayoutBufferTest, ConcealsNothingAfterTheEndOfATalkspurt) {
   const auto get_final_peak = [](bool marks_end) {
     const auto peaks = play_tone(

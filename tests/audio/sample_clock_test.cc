@@ -19,25 +19,6 @@ TEST(SampleClockTest, SpacesTheBlocksOfBurstsEvenly) {
   }
 }
 
-TEST(SampleClockTest, SpacesTheBlocksOfRegularBurstsAboveTheMaxLagEvenly) {
-  for (const Duration period : {100ms, 125ms, 500ms}) {
-    SampleClock clock(kMaxLag);
-    for (Duration start{}; start < 40 * period; start += 20ms) {
-      const Duration burst_time = (start + 20ms + period - 1ns) / period * period;
-      const TimePoint time = clock.date_block(20ms, kStartTime + burst_time - 20ms);
-      if (start >= 8 * period) {
-        ASSERT_LT(std::chrono::abs(time - (kStartTime + start)), 20ms) << period / 1ms;
-      }
-    }
-  }
-}
-
-TEST(SampleClockTest, OneLongBurstExplainsNoLaterPause) {
-  SampleClock clock(kMaxLag);
-  for (int index = 0; index < 50; ++index) clock.date_block(20ms, kStartTime);
-  EXPECT_EQ(clock.date_block(20ms, kStartTime + 500ms), kStartTime + 500ms);
-}
-
 TEST(SampleClockTest, FollowsAFastAndASlowDevice) {
   for (const Duration interval : {9990us, 10010us}) {
     SampleClock clock(kMaxLag);

@@ -20,7 +20,7 @@ import roamlink
 from roamlink import audio, events
 
 from lab.sandbox import BUILD_DIRECTORY
-from tests.support.audio_signals import measure_tone_duration_s, read_samples, write_tone
+from tests.support.audio_signals import measure_tone_duration_s, write_tone
 
 HEADER = (Path(__file__).resolve().parents[2] / "include/roamlink/roamlink_audio.h").read_text()
 LIBRARY_PATH = BUILD_DIRECTORY / "lib/libroamlink_audio_c.so"
@@ -84,26 +84,6 @@ def test_session_and_command_hear_each_other(
     assert speakers == {audio.Speaker(call.id, "")}
     assert 0.5 < measure_tone_duration_s(tmp_path / "heard.wav", 1000) < 1.3
     assert 0.5 < measure_tone_duration_s(up.wait_for_event("call_recorded")["path"], 400) < 1.3
-
-
-def test_recordings_of_two_threads_are_sent_one_after_the_other(
-    alice, bob, open_endpoint, tmp_path
-):
-    up = bob.start_up("--record-dir", tmp_path)
-    endpoint = open_endpoint(alice)
-    session = audio.AudioSession(endpoint)
-    call = endpoint.open_call("bob", **CALL_OPTIONS)
-    session.add_call(call)
-    wait_for_event(endpoint, events.CallConnected)
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(session.write_samples, [create_tone(500, 2), create_tone(1500, 2)]))
-    session.end_talkspurt()
-    call.close()
-    samples = read_samples(up.wait_for_event("call_recorded")["path"])
-    blocks = samples[: len(samples) // 960 * 960].reshape(-1, 960)
-    amplitudes = np.abs(np.fft.rfft(blocks))[:, [10, 30]]
-    tone_indexes = amplitudes[amplitudes.max(axis=1) > amplitudes.max() / 2].argmax(axis=1)
-    assert np.count_nonzero(np.diff(tone_indexes)) == 1
 
 
 def test_group_is_mixed_and_hears_no_listen_only_member(alice, bob, carol, open_endpoint, tmp_path):

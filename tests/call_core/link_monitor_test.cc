@@ -126,30 +126,6 @@ TEST_F(LinkMonitorTest, BacklogOutlastsItsQueueAndHalvesEveryTwoSeconds) {
   EXPECT_NEAR(to_milliseconds(get_snapshot().backlog), backlog_ms / 2, 1);
 }
 
-TEST_F(LinkMonitorTest, DownlinkQueueOutlastsItsVoiceUntilAProofIsFaster) {
-  receive_voice(1s);
-  for (Duration queue = 5ms; queue <= 65ms; queue += 10ms) receive_voice(100ms, queue);
-  EXPECT_EQ(get_snapshot().unmeasured_queue, 0ms);
-  run_for(1s);
-  ASSERT_LT(get_snapshot().cost, kBaseDelay + 10ms);
-  EXPECT_NEAR(to_milliseconds(get_snapshot().unmeasured_queue), 65, 2);
-
-  // The baseline of a relay's first packet includes the queue.
-  monitor_.handle_trailer(ServerId{4}, {{.time = make_hop_time(now_)}}, Content::kControl, now_);
-  EXPECT_NEAR(to_milliseconds(get_snapshot().unmeasured_queue), 65, 2);
-
-  answer_proof();
-  EXPECT_EQ(get_snapshot().unmeasured_queue, 0ms);
-}
-
-TEST_F(LinkMonitorTest, ProofShowsADownlinkQueueThatPrecedesTheFirstVoice) {
-  reachability_.queueing_delay = reachability_.min_downlink_queue = 85ms;
-  answer_proof();
-  receive_voice(1s, 85ms);
-  ASSERT_EQ(get_snapshot().downlink.queue_delay, 0ms);
-  EXPECT_EQ(get_snapshot().unmeasured_queue, 85ms);
-}
-
 TEST_F(LinkMonitorTest, ProofShowsTheBacklogInSilence) {
   reachability_.queueing_delay = 100ms;
   answer_proof();

@@ -49,18 +49,6 @@ TEST_F(LinkRankingTest, GatewayReplacesOnlyALinkThatIsTooSlow) {
   EXPECT_EQ(rank_ids(kFirstGatewayLinkId).front(), 0);
 }
 
-TEST_F(LinkRankingTest, VoiceDoesNotReturnFromAGatewayIntoAnUnmeasuredQueue) {
-  add_link(6ms).snapshot.unmeasured_queue = 65ms;
-  RankedLink& gateway = add_link(40ms);
-  gateway.is_dependent = true;
-  gateway.snapshot.id = kFirstGatewayLinkId;
-  for (RankedLink& link : links_) link.needs_speed = true;
-  EXPECT_EQ(rank_ids(kFirstGatewayLinkId).front(), to_underlying(kFirstGatewayLinkId));
-
-  links_.front().snapshot.unmeasured_queue = {};
-  EXPECT_EQ(rank_ids(kFirstGatewayLinkId).front(), 0);
-}
-
 TEST_F(LinkRankingTest, AssignsRolesByCost) {
   add_link(40ms);
   add_link(20ms);

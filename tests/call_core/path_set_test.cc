@@ -182,29 +182,5 @@ TEST(PathSetTest, RenewalOfALanLeaseIsNotRationedByTheBacklogToThePool) {
   EXPECT_EQ(std::ranges::find(checks, path, &DueCheck::path)->priority, Priority::kResponse);
 }
 
-TEST(MovingCrewTest, ExpectsAQueueOnlyWithFourPeersAndNoGroupCall) {
-  PathSetDevice device("192.0.2.1:7000");
-  LinkTable& links = get_link_table(device.links);
-  links.get_monitor(kLink).handle_move(/*has_calls=*/true, device.now);
-  links.advance(/*has_calls=*/true, device.now);
-  links.set_connection_count(3, device.now);
-  EXPECT_FALSE(links.expects_queue());
-  links.set_connection_count(4, device.now);
-  EXPECT_TRUE(links.expects_queue());
-  links.record_group_call(device.now);
-  EXPECT_FALSE(links.expects_queue());
-}
-
-TEST(MovingCrewTest, AnswersMayBeLateUntilTheLinkHasSettled) {
-  PathSetDevice device("192.0.2.1:7000");
-  LinkTable& links = get_link_table(device.links);
-  links.set_connection_count(4, device.now);
-  links.get_monitor(kLink).handle_move(/*has_calls=*/true, device.now);
-  links.advance(/*has_calls=*/true, device.now + 1s);
-  EXPECT_GE(links.get_answer_delay(kLink), 60ms);
-  links.advance(/*has_calls=*/true, device.now + 6s);
-  EXPECT_LT(links.get_answer_delay(kLink), 60ms);
-}
-
 }  // namespace
 }  // namespace roamlink::call_core

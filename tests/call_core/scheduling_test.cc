@@ -208,13 +208,6 @@ TEST_F(SelectPathsTest, FullLinkTriesASecondRelayUnlessItHasAQueue) {
   EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
 }
 
-TEST_F(SelectPathsTest, MovingCrewProbesOtherRelaysWithoutCopies) {
-  needs_.expects_queue = true;
-  suspect_primary();
-  EXPECT_THAT(update_plan().copies, ElementsAre(kLteFirstRelay));
-  EXPECT_THAT(plan_.probes, testing::Contains(kWifiSecondRelay));
-}
-
 TEST_F(SelectPathsTest, KeepsAWorkingRelayAgainstACheaperOneThatHasNotAnswered) {
   record_answer(kWifiFirstRelay, kNow);
   update_plan();
@@ -355,17 +348,6 @@ TEST(SelectEncodingTest, KeepsALargerReserveUntilTheListenerReports) {
   EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, 2);
 }
 
-TEST(SelectEncodingTest, MovingCrewPacksAsFarAsTheBaseDelayAllows) {
-  StreamNeeds needs{
-      .deadline = 94ms, .min_frame_size = 80, .max_frame_size = 80, .expects_queue = true};
-  for (const auto& [base_delay, expected_count] : {std::pair{40ms, 3}, {64ms, 2}, {75ms, 1}}) {
-    const PathSnapshot path = make_path({}, kWifi, {}, base_delay);
-    EXPECT_EQ(select_encoding(path, needs, {}).frames_per_packet, expected_count);
-  }
-  needs.is_emergency = needs.is_in_crew = true;
-  EXPECT_EQ(select_encoding(make_path({}, kWifi, {}, 40ms), needs, {}).frames_per_packet, 1);
-}
-
 TEST(SelectEncodingTest, SmallGroupTakesPairsOnlyOnABusyLink) {
   PathSnapshot path = make_path({}, kWifi, ServerId{1}, 30ms);
   path.level = 0.5F;
@@ -477,24 +459,6 @@ TEST_F(ScheduleFrameTest, MeasuresRarelyOnAPathThatIsFarTooSlow) {
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kDropInfeasible);
   history_.send_time = kNow - 800ms;
   EXPECT_EQ(schedule_at(kNow).action, FramePlan::Action::kSend);
-}
-
-TEST_F(ScheduleFrameTest, UndeliverableFramesOfAMovingCrewYieldOnACongestedLink) {
-  add_frame(kNow - 20ms);
-  add_frame(kNow);
-  StreamNeeds needs = kElasticNeeds;
-  needs.expects_queue = needs.is_undeliverable = true;
-  const auto get_action = [&] {
-    return schedule_frame(waiting_, path_, needs, {}, history_, kNow).action;
-  };
-  EXPECT_EQ(get_action(), FramePlan::Action::kSend);
-  path_.is_congested = true;
-  EXPECT_EQ(get_action(), FramePlan::Action::kDropLate);
-  needs.is_emergency = true;
-  EXPECT_EQ(get_action(), FramePlan::Action::kSend);
-  needs.is_emergency = false;
-  history_.send_time = kNow - 60ms;
-  EXPECT_EQ(get_action(), FramePlan::Action::kSend);
 }
 
 TEST_F(ScheduleFrameTest, OmitsFramesThatWaitedTooLongForAPath) {

@@ -163,28 +163,6 @@ TEST(MediaLedgerTest, RelayWithoutADeliverableLinkEndsNoSuspension) {
   EXPECT_EQ(find_age(ledger), 100ms);
 }
 
-TEST(MediaLedgerTest, RestartedRelayDoesNotAnswerRecentMedia) {
-  MediaLedger ledger;
-  ledger.record_media(kLink, kRelay, kStart);
-  record_report(ledger, kRelay, {}, kStart);
-  for (const TimePoint time : {kStart + 60ms, kStart + 80ms}) {
-    ledger.record_media(kLink, kRelay, time);
-    ledger.record_report(kRelay, {.arrival = make_hop_time(time), .is_undeliverable = true}, time);
-    EXPECT_EQ(find_age(ledger), 100ms);
-  }
-  record_report(ledger, kRelay, {}, kStart + 200ms);
-  EXPECT_EQ(find_age(ledger), std::nullopt);
-}
-
-TEST(MediaLedgerTest, RelayThatHasDeliveredNothingLeavesNoOldMediaUnanswered) {
-  MediaLedger ledger;
-  for (const TimePoint time : {kStart, kStart + 80ms}) {
-    ledger.record_media(kLink, kRelay, time);
-    ledger.record_report(kRelay, {.arrival = make_hop_time(time), .is_undeliverable = true}, time);
-  }
-  EXPECT_EQ(find_age(ledger), 20ms);
-}
-
 TEST(MediaLedgerTest, MediaExpiresWithTheProofsOfRelays) {
   MediaLedger ledger;
   ledger.record_media(kLink, kPublic, kStart);

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-
 namespace roamlink {
 namespace {
 
@@ -14,13 +12,12 @@ struct ClockPair {
   std::uint64_t inbound_route = 0;
   DeviceClock device;
   Duration min_delay{};
-  Duration unmeasured_delay{};
   PeerClock clock{device, now - 200ms};
 
   PeerTime receive_packet(Duration delay) {
     return clock.record_inbound(
         PeerClock::make_timestamp(now - delay + offset) % (1 << kTimestampBits), now, inbound_route,
-        min_delay, unmeasured_delay);
+        min_delay);
   }
 
   /// Exchanges a challenge and its response. Returns how much older the response appears than it
@@ -243,65 +240,6 @@ TEST(PeerClockTest, FastPacketOfARouteWithoutAnswersCostsFramesOnlyUntilARoundTr
   pair->exchange_packets(65ms, 65ms, {.max_base_delay = 65ms});
   pair->inbound_route = 7;
   EXPECT_LE(pair->measure_max_age(65ms), 110ms);
-}
-
-// The answers take another relay than the requests, and both relays are distant.
-constexpr RouteBaseline kDistantRelays{
-    .max_base_delay = 70ms, .may_be_longer = true, .may_be_shorter = false, .is_mixed = true};
-
-/// Starts a call whose round trips take 83 ms in the outbound direction, as do those to a common
-/// server. The links' RTTs allow a relayed packet to take `min_delay`.
-void start_distant_relay_call(ClockPair& pair, Duration inbound_delay, Duration min_delay) {
-  constexpr std::array kServers{ServerId{0}};
-  DeviceClock peer;
-  for (int round = 0; round < 3; ++round, pair.now += 1s) {
-    const ServerTime time{pair.now.time_since_epoch()};
-    pair.device.add_sample(kServers[0], 0, pair.now - 42ms, time, pair.now + inbound_delay - 41ms);
-    peer.add_sample(kServers[0], 0, pair.now + pair.offset - 41ms, time,
-                    pair.now + pair.offset + 41ms);
-  }
-  pair.min_delay = min_delay;
-  pair.exchange_packets(83ms, inbound_delay, kDistantRelays);
-  pair.clock.record_report(peer.make_report(kServers, pair.now - inbound_delay + pair.offset));
-}
-
-TEST(PeerClockTest, PacketThroughANearerRelayCostsNoFramesAfterARoundTrip) {
-  ClockPair pair;
-  // The peer's homes are all distant, and it has not measured this device's near one.
-  start_distant_relay_call(pair, 83ms, 68ms);
-  pair.unmeasured_delay = 42ms;
-  ASSERT_LT(pair.measure_max_age(83ms), 102ms);
-  pair.inbound_route = 7;
-  pair.receive_packet(53ms);
-  for (int round = 0; round < 5; ++round, pair.now += 1s) {
-    pair.exchange_packets(83ms, 83ms, kDistantRelays);
-    EXPECT_LT(pair.measure_max_age(83ms), 102ms) << round;
-    EXPECT_GE(pair.measure_max_age(111ms), 111ms) << round;
-  }
-}
-
-TEST(PeerClockTest, PacketThatBeatsEveryRelayStillShowsAStandingQueue) {
-  ClockPair pair;
-  // The 40 ms of queue add 20 ms to the RTT-based `min_delay`, and to the offset.
-  start_distant_relay_call(pair, 123ms, 73ms);
-  pair.inbound_route = 7;
-  pair.receive_packet(53ms);
-  for (int round = 0; round < 5; ++round, pair.now += 1s) {
-    pair.exchange_packets(83ms, 123ms, kDistantRelays);
-    EXPECT_GE(pair.measure_max_age(111ms), 111ms) << round;
-  }
-}
-
-TEST(PeerClockTest, StepThatResemblesANearerRelayMakesNoFrameLate) {
-  ClockPair pair;
-  start_distant_relay_call(pair, 83ms, 53ms);
-  pair.offset += 28ms;
-  pair.inbound_route = 7;
-  pair.receive_packet(83ms);
-  for (int round = 0; round < 5; ++round, pair.now += 1s) {
-    pair.exchange_packets(83ms, 111ms, kDistantRelays);
-    EXPECT_GE(pair.measure_max_age(111ms), 111ms) << round;
-  }
 }
 
 TEST(PeerClockTest, ShortReportedQueueGivesNoDirectionToALongerOne) {

@@ -89,7 +89,6 @@ class LocalNetwork {
   /// time.
   void start_pool();
   [[nodiscard]] LocalPool& get_pool() { return pool_.value(); }
-  [[nodiscard]] FleetAuthority& get_fleet() { return fleet_; }
   /// Without a pool, only phones that are added later get the pool map that revokes `phone`.
   void revoke_phone(const Phone& phone);
   /// Adds or replaces the phone's link on the segment `link`.

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "crypto/digest_serials.h"
 #include "endpoint/local_network.h"
 #include "roamlink/transfer_manager.h"
 
@@ -180,78 +179,6 @@ TEST_F(RevocationGateTest, WithoutAPoolShortContactsDeliverAFile) {
     network.run_for(4s);
   }
   EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 1);
-}
-
-/// The parameter is whether the revocation of the offline bob comes with a replacement.
-class QueuedFileTest : public RevocationGateTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(QueuedFileTest, WaitsOnlyForAReplacementThatStartsLater) {
-  bob.set_connectivity(false);
-  send_file("queued");
-  network.run_for(20s);
-  const NameRevocation name{bob.identity->device_id, 1};
-  RevocationSet revocations{{bob.identity->certificate.serial}, {name}};
-  if (GetParam()) revocations.serials.push_back(compute_replacement_serial(name));
-  ASSERT_TRUE(network.get_fleet().add_revocations(revocations));
-  network.get_pool().set_pool_map(network.get_fleet().get_pool_map(), network.now);
-  network.run_for(60s);
-  EXPECT_EQ(count_events<TransferFailedEvent>(alice), GetParam() ? 0 : 1);
-  network.add_phone("bob");
-  network.run_for(30s);
-  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), GetParam() ? 1 : 0);
-}
-
-INSTANTIATE_TEST_SUITE_P(, QueuedFileTest, testing::Bool());
-
-/// Alice has a map of epoch 3 that the pool never got, and the pool revokes bob in epoch 2.
-class ConflictingMapTest : public RevocationGateTest {
- protected:
-  ConflictingMapTest() {
-    FleetAuthority copy = network.get_fleet();
-    for (const std::uint32_t serial : {100, 101}) EXPECT_TRUE(copy.revoke_serials({{serial}}));
-    auto identity = std::make_shared<DeviceIdentity>(*alice.identity);
-    identity->pool_map = copy.get_pool_map();
-    alice.core.reset();
-    alice.identity = identity;
-    network.restart_phone(alice);
-    network.run_for(5s);
-  }
-};
-
-TEST_F(ConflictingMapTest, NewFileWaitsForAMapWithoutAHigherEpoch) {
-  deliver_first_file();
-  revoke_bob_unnoticed();
-  network.run_for(60s);  // The servers' notices have ended.
-  send_file("second");
-  expect_no_leak(0s);
-}
-
-TEST_F(ConflictingMapTest, RelaysAloneDoNotConfirmTheMap) {
-  revoke_bob_unnoticed();
-  const std::uint16_t registry_port = alice.core->get_pool_map().get_servers().front().base_port;
-  const TimePoint return_time = network.now + 1s;
-  network.find_uplink_delay = [&](const Phone&, const RecordedDatagram& datagram) {
-    const bool is_lost =
-        datagram.route.remote.get_port() == registry_port && network.now < return_time;
-    return is_lost ? std::nullopt : std::optional<Duration>(0ms);
-  };
-  network.restart_phone(alice);
-  send_file("map");
-  expect_no_leak(0s);
-}
-
-TEST_F(ConflictingMapTest, ReachablePoolDelaysAFileByARoundTrip) {
-  bob.pool_return_time = kDistantPast;
-  deliver_first_file();
-  send_file("second");
-  network.run_for(300ms);
-  EXPECT_EQ(count_events<TransferCompletedEvent>(alice), 2);
-}
-
-TEST_F(RevocationGateTest, DISABLED_KnownIssueFileWaitsForAPoolThatIsLaterThanTheTimeout) {
-  revoke_bob_unnoticed();
-  send_file("map");
-  expect_no_leak(5s);
 }
 
 /// The parameter is the RTT to the pool in milliseconds.

@@ -1,6 +1,5 @@
 #include "fleet/fleet_directory.h"
 
-#include "crypto/digest_serials.h"
 #include "crypto/random_sources.h"
 #include "platform/state/state_directory.h"
 #include "support/result_matchers.h"
@@ -51,17 +50,6 @@ TEST_F(FleetDirectoryTest, MembersShareAuthorityAndSecrets) {
   EXPECT_EQ(server.pool_secret, load_server("server2").pool_secret);
   EXPECT_NE(server.pool_secret, alice.beacon_key);
   EXPECT_NE(server.private_key, load_server("server2").private_key);
-}
-
-TEST_F(FleetDirectoryTest, MapTellsAReplacementFromARevocation) {
-  const auto is_replaced = [&] {
-    return has_replacement(load_fleet_authority(path)->get_pool_map()->get_revocations(),
-                           compute_device_id("alice"));
-  };
-  ASSERT_THAT(enroll({{"alice"}}, ExistingNamePolicy::kReplace), IsOk());
-  EXPECT_TRUE(is_replaced());
-  ASSERT_THAT(FleetDirectory::open(path)->revoke_devices({{"alice"}}), IsOk());
-  EXPECT_FALSE(is_replaced());
 }
 
 TEST_F(FleetDirectoryTest, RepeatedCommandsKeepKeys) {

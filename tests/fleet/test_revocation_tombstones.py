@@ -85,22 +85,6 @@ def test_every_command_that_delivers_a_revocation_stores_it(
     assert list_revoked_names(run_restored) == {"carol"}
 
 
-def test_key_that_only_the_state_directories_revoked_cannot_be_enrolled_again(
-    loopback_pool, run_current, run_restored
-):
-    run_current("fleet", "enroll", "carol")
-    key_option = "--public-key=" + json.loads(run_current("fleet", "list").stdout)["public_key"]
-    while loopback_pool.servers:
-        loopback_pool.servers.pop().terminate()
-    run_current("fleet", "revoke", "--no-publish", "carol")
-    loopback_pool.start_servers()
-    run_restored("pool", "sync")
-    for arguments in (["--replace", "carol"], ["dave"]):
-        result = run_restored("fleet", "enroll", *arguments, key_option, expected_status=1)
-        assert "revoked key" in result.stdout + result.stderr
-    run_restored("fleet", "enroll", "--replace", "carol")
-
-
 def test_revocation_stays_unverified_without_a_majority_of_the_new_homes(
     loopback_pool, run_current, run_roamlink
 ):

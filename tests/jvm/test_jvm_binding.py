@@ -73,6 +73,4 @@ def test_binding_uses_every_function_of_the_c_api():
     # The first two are short forms of functions that take options.
     expected = {"roamlink_open_call", "roamlink_send_frame", "roamlink_set_last_error"}
     expected.add("roamlink_set_call_playout")  # Only the audio library calls it.
-    # The binding sends a recording in steps, and ends one only by closing its session.
-    expected |= {"roamlink_write_samples", "roamlink_cancel_recording"}
     assert functions - find_names("bindings/jvm/jni/*", r"roamlink_\w+") == expected

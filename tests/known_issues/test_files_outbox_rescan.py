@@ -1,8 +1,6 @@
 """A program that submits its files again before each poll gets their results."""
 
 import sys
-import tempfile
-from pathlib import Path
 
 import pytest
 from files_support import write_random_file
@@ -32,28 +30,6 @@ with roamlink.Endpoint() as endpoint:
                 sys.exit()
         time.sleep(1)
 """
-
-# Submits without a pause, so that every read of the source overlaps a submission.
-CONTINUOUS_PROGRAM = """
-import sys
-import roamlink
-
-with roamlink.Endpoint() as endpoint:
-    for _ in range(2):
-        endpoint.send_file("bob", sys.argv[1])
-        while not isinstance(event := endpoint.poll_event(), roamlink.events.TransferCompleted):
-            assert not isinstance(event, roamlink.events.TransferFailed), event
-            if event is None:
-                endpoint.send_file("bob", sys.argv[1])
-"""
-
-
-def test_continuous_rescan_gets_a_result_on_tmpfs(alice, bob):
-    bob.start_receiver()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        video = write_random_file(Path(directory) / "video", 30_000_000)
-        program = alice.start_application(sys.executable, "-c", CONTINUOUS_PROGRAM, video)
-        assert program.wait_for_exit(60) == 0, program.read_stderr()
 
 
 @pytest.mark.parametrize("expected_event", ["TransferCompleted", "TransferFailed"])

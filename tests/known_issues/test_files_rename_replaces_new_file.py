@@ -3,7 +3,7 @@
 import pytest
 from files_support import list_delivered_files, start_up_with_library, write_random_file
 
-pytestmark = pytest.mark.xfail(reason="known-11")
+pytestmark = pytest.mark.xfail(reason="a limit: see docs/receive-directory.md")
 
 
 def test_both_files_exist(alice, bob, tmp_path):

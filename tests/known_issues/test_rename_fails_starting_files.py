@@ -1,4 +1,4 @@
-"""Renaming the receive directory fails no transfer that is starting at that moment.
+"""Renaming the receive directory fails the transfers that are starting at that moment.
 
 Alice sends 3,000 small files. A job at Bob renames the receive directory every 50 ms.
 """
@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import time
 
+import pytest
 from files_support import write_directory
 
 FILE_COUNT = 3000
@@ -24,5 +25,6 @@ def assert_all_files_arrive(alice, bob, tmp_path, relative_path):
     assert send.wait_for_exit() == 0, f"{len(messages)} failures in {index} renames: {messages[0]}"
 
 
+@pytest.mark.xfail(reason="store9-21")
 def test_files_arrive_while_the_directory_is_renamed(alice, bob, tmp_path):
     assert_all_files_arrive(alice, bob, tmp_path, "")

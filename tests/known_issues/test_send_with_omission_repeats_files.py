@@ -1,4 +1,4 @@
-"""A `send` that fails only for a symbolic link delivers its other files only once.
+"""A `send` that fails only for a symbolic link later delivers its other files a second time.
 
 docs/cli.md counts such a link as a file that failed, after which the same command skips the
 delivered files, however late it runs. In the control, the failure is a file above the size limit.
@@ -13,7 +13,9 @@ from lab.process import wait_until
 EXPIRY_S = 1
 
 
-@pytest.mark.parametrize("cause", ["link", "size"])
+@pytest.mark.parametrize(
+    "cause", [pytest.param("link", marks=pytest.mark.xfail(reason="clients10-4")), "size"]
+)
 def test_repeated_send_skips_the_delivered_file(alice, bob, tmp_path, cause):
     bob.start_receiver("--max-file-size=1000")
     sender = alice.start_up(f"--partial-expiry={EXPIRY_S / 3600}")

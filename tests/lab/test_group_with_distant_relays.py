@@ -3,13 +3,10 @@
 import dataclasses
 import time
 
-import pytest
-
 from lab import WIRED, Fleet, Nat
 from tests.known_issues.groups_support import open_group, start_applications
 
 
-@pytest.mark.xfail(reason="switch-11", raises=AssertionError)
 def test_relay_crash_costs_at_most_300_ms(lab):
     fleet = Fleet(lab, 6)
     for server in fleet.servers[3:]:

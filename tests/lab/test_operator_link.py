@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from lab import LinkProfile, wait_until
-from lab.errors import LabError
 from lab.fleet import SERVER_PORT
 from lab.sandbox import find_program
 
@@ -90,7 +89,6 @@ def test_server_notices_a_block_of_its_first_address(lab):
     wait_until(lambda: "event=port_blocked" in process.stderr_path.read_text(), "the report", 30)
 
 
-@pytest.mark.xfail(reason="fix33-5", raises=LabError)
 def test_map_is_downloaded_over_a_lossy_link(lab, fleet):
     operator = lab.add_host("operator", wired=lab.internet)
     names = [f"p{index}" for index in range(12000)]

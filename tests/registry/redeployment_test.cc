@@ -74,19 +74,6 @@ TEST_F(RedeploymentTest, OldDiskUndoesNoUpdateOfADeviceWithANewOrRestoredStateDi
   }
 }
 
-TEST_F(RedeploymentTest, OldDiskUndoesNoUpdateOfANewStateDirectoryWithAClockThatIsBehind) {
-  pool.options.read_unix_time_ms = []() -> std::uint64_t { return kUnixTime / 1ms; };
-  std::ignore = erase_all_disks();
-  restart_writer(kUnixTime + 24h);
-  ASSERT_NE(pool.run_update(writer), 0);
-  pool.options.read_unix_time_ms = []() -> std::uint64_t { return (kUnixTime + 5s) / 1ms; };
-  MemoryRegistryStorage disk = erase_all_disks();
-  writer.client.reset();
-  writer.cache = MemoryStateCache();
-  restart_writer(kUnixTime - 24h);
-  expect_update_survives_old_disk(std::move(disk));
-}
-
 TEST_F(RedeploymentTest, VersionsStayExactInJsonWithAnyClockAndStoredGeneration) {
   writer.cache.store_value("record-generation", Bytes(8, 0xff));
   restart_writer(std::chrono::years(250));

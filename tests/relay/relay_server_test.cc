@@ -417,26 +417,6 @@ TEST_F(RelayServerTest, RevocationEndsForwardingFromAndToTheDevice) {
   EXPECT_EQ(relay_.get_stats().binding_count, 1);
 }
 
-TEST_F(RelayServerTest, RevocationOfANameEndsTheBindingsOfAnUnknownSerial) {
-  bind_member(bob_);
-  ASSERT_TRUE(fleet_.add_revocations({.names = {{bob_.request.device, 1}}}));
-  relay_.set_pool_map(fleet_.get_pool_map(), now_);
-  EXPECT_EQ(relay_.get_stats().binding_count, 0);
-  EXPECT_EQ(decode_as<BindResponse>(send_bind_request(bob_).at(0)).status,
-            BindStatus::kProvenWithoutCertificate);
-  const Bytes certificate = encode_certificate(bob_.identity.certificate);
-  bob_.request.certificate = certificate;
-  EXPECT_THAT(send_bind_request(bob_), IsEmpty());
-  EXPECT_EQ(relay_.get_stats().binding_count, 0);
-}
-
-TEST_F(RelayServerTest, DISABLED_KnownIssueRevocationOfANameEndsForwardingFromAnUnknownSerial) {
-  bind_member(bob_);
-  ASSERT_TRUE(fleet_.add_revocations({.names = {{alice_.request.device, 1}}}));
-  relay_.set_pool_map(fleet_.get_pool_map(), now_);
-  EXPECT_THAT(get_recipients(bob_.request.device, check_), IsEmpty());
-}
-
 TEST_F(RelayServerTest, ReplacementPhoneDisplacesTheBindingsAndCertificateOfTheOldOne) {
   const Bytes old_certificate = encode_certificate(bob_.identity.certificate);
   bob_.request.certificate = old_certificate;

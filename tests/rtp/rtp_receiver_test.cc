@@ -30,14 +30,13 @@ struct StreamOptions {
   int packet_sample_count = kFrameSampleCount;
   int channel_count = 1;
   float amplitude = 0.5F;
-  int bitrate = 128'000;
 };
 
 Arrivals send_tone(const StreamOptions& options = {}) {
   const std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder(
       opus_encoder_create(kSampleRate, options.channel_count, OPUS_APPLICATION_AUDIO, nullptr),
       opus_encoder_destroy);
-  opus_encoder_ctl(encoder.get(), OPUS_SET_BITRATE(options.bitrate));
+  opus_encoder_ctl(encoder.get(), OPUS_SET_BITRATE(128'000));
   Arrivals arrivals;
   RtpHeader header = options.header;
   for (std::size_t offset = 0; to_duration(offset) < options.duration;) {
@@ -308,32 +307,6 @@ TEST(RtpReceiverTest, AcceptsAnotherPayloadTypeWithShortPacketsOfTheSizeOfAnEven
                                                              Bytes{0x80, 1, 2, 3}}));
   }
   EXPECT_EQ(play_datagrams(arrivals).count_frames(), 10);
-}
-
-TEST(RtpReceiverTest, IgnoresComfortNoiseWithADynamicPayloadType) {
-  for (std::uint8_t level = 0; level < 128; ++level) {
-    for (const auto& [size, interval] : std::vector<std::pair<std::size_t, Duration>>{
-             {5, 20ms}, {11, 20ms}, {9, 40ms}, {13, 60ms}, {9, 100ms}, {13, 100ms}, {17, 100ms}}) {
-      Bytes payload(size, 126);
-      payload.front() = level;
-      Arrivals arrivals;
-      for (std::uint16_t index = 0; index < 20; ++index) {
-        const auto timestamp = static_cast<std::uint32_t>(index * interval * kSampleRate / 1s);
-        arrivals.emplace_back(index * interval,
-                              encode_rtp_packet({{false, 118, index, timestamp}, payload}));
-      }
-      ASSERT_TRUE(play_datagrams(arrivals).samples.empty())
-          << "level " << int{level} << ", " << size << " bytes, " << interval / 1ms << " ms";
-    }
-  }
-}
-
-TEST(RtpReceiverTest, AcceptsAnotherPayloadTypeAtTheLowestBitrate) {
-  for (const int sample_count : {480, 960, 2880}) {
-    const Playback playback = play_datagrams(send_tone(
-        {.header = {.payload_type = 96}, .packet_sample_count = sample_count, .bitrate = 6000}));
-    EXPECT_GE(playback.count_frames(), 57) << sample_count;
-  }
 }
 
 TEST(RtpReceiverTest, NamesWhatItCannotPlay) {

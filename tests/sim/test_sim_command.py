@@ -63,19 +63,6 @@ def test_trace_shows_frames_faults_and_drops(run_sim):
         assert expected in output
 
 
-def test_breakdown_attributes_the_longest_gap_to_the_failed_link(run_sim):
-    one_path = ("--set", "tuning.redundancy_mode=single_path")
-    result = run_sim("run", SCENARIO, "--scale", "0.04", "--breakdown", "--json", *one_path)
-    *records, summary = (json.loads(line) for line in result.stdout.splitlines())
-    lines = [record["text"] for record in records if record["event"] == "breakdown"]
-    gaps = summary["audio_gap_talking_ms"]
-    name, count, median, _, _, longest = lines[1].split()
-    assert (name, int(count)) == ("audio_gap_talking_ms", gaps["count"])
-    assert (int(median), int(longest)) == (gaps["p50"], gaps["max"])
-    assert lines[-1].startswith(f"  {longest} ms from ")
-    assert lines[-1].endswith(f": link_down {longest}.0 ms")
-
-
 def test_violation_gives_exit_status_1_and_is_reproducible(run_sim, tmp_path):
     planted_bug = ("--set", "tuning.skips_leases=true", "--json")
     result = run_sim("fuzz", "--seeds", "1..20", *planted_bug, expected_status=1)

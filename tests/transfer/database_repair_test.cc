@@ -216,16 +216,6 @@ TEST_F(DatabaseRepairTest, ReserveNeedsNoSpaceBeyondItsOwn) {
   EXPECT_NE(disk_.find_node(kRecordDirectory + "/reserve-7"), nullptr);
 }
 
-TEST(PreallocationTest, LeavesSpaceForOtherFiles) {
-  for (std::uint64_t capacity = 2400 << 10; capacity < 4 << 20; capacity += 100 << 10) {
-    SCOPED_TRACE(capacity);
-    VirtualFileSystem disk;
-    disk.set_capacity(capacity);
-    TransferStore(kRecordDirectory).keep_space_reserve(disk);
-    EXPECT_GE(disk.get_free_bytes("/").value(), 256 << 10);
-  }
-}
-
 TEST_F(DatabaseRepairTest, BackupThatOverwritesTheOpenFilesUndoesNoCommit) {
   const VirtualFileSystem::Snapshot backup = disk_.take_snapshot();
   ASSERT_THAT(store_.commit_change(disk_, make_change(kEndIndex, 20)), IsOk());

@@ -76,10 +76,6 @@ std::string read_text(const fs::path& path) {
   return {std::istreambuf_iterator<char>(stream), {}};
 }
 
-std::ptrdiff_t count_descriptors() {
-  return std::distance(fs::directory_iterator("/proc/self/fd"), {});
-}
-
 class PosixStorageTest : public testing::Test {
  protected:
   PosixStorageTest() {
@@ -107,30 +103,6 @@ class PosixStorageTest : public testing::Test {
               name);
     return file.get_record().stored_name;
   }
-
-  /// Receives a file whose read-back takes two steps, and calls `change_file` between the steps.
-  TransferResult<bool> receive_changing_file(
-      PartialFile& file, const std::function<void(const fs::path&)>& change_file) {
-    const Bytes content(kLargeSize);
-    EXPECT_EQ(file.open(file_system_, inbox_), true);
-    auto is_done = file.append(file_system_, std::array{SharedBytes{nullptr, content}},
-                               PrefixDigest{kLargeSize, compute_content_hash(content)});
-    for (; is_done == false; is_done = file.publish(file_system_)) {
-      change_file(get_partial_path(inbox_, file.get_record().id));
-    }
-    return is_done;
-  }
-
-  TransferRecord open_after_loss_of_records(TransferRecord record) {
-    fs::remove_all(store_->get_record_directory());
-    store_ = std::make_shared<TransferStore>(store_->get_record_directory());
-    record.path = inbox_;
-    PartialFile file = create_partial_file(record);
-    EXPECT_EQ(file.open(file_system_, inbox_), true);
-    return file.get_record();
-  }
-
-  static constexpr std::uint64_t kLargeSize = (4 << 20) + 1;
 
   TemporaryDirectory directory_;
   fs::path inbox_ = directory_.get_path() / "inbox";
@@ -182,95 +154,6 @@ TEST_F(PosixStorageTest, SuspendedFileFollowsThePathOfAMovedReceiveDirectory) {
   EXPECT_EQ(file.get_record().acknowledged.size, 1);
 }
 
-TEST_F(PosixStorageTest, ResumesAFileWhoseReceiveDirectoryMovesWhileItIsOpened) {
-  PartialFile file = create_partial_file({.size = kLargeSize + 1, .name = "a", .path = inbox_});
-  ASSERT_EQ(file.open(file_system_, inbox_), true);
-  const Bytes content(kLargeSize);
-  ASSERT_EQ(file.append(file_system_, std::array{SharedBytes{nullptr, content}}, {}), true);
-  file.suspend(file_system_);
-  auto is_done = file.open(file_system_, inbox_);
-  ASSERT_EQ(is_done, false);
-  fs::rename(inbox_, outside_);
-  while (is_done == false) is_done = file.open(file_system_, inbox_);
-  EXPECT_EQ(is_done, true);
-  EXPECT_EQ(file.get_record().acknowledged.size, kLargeSize);
-  EXPECT_TRUE(fs::is_empty(outside_));
-}
-
-TEST_F(PosixStorageTest, MovesToAnotherLevelLeaveTheMountDepth) {
-  const auto directory = file_system_.open_directory(inbox_).value();
-  const std::optional<std::uint16_t> expected_depth = directory->get_mount_depth();
-  const std::jthread mover([this](const std::stop_token& token) {
-    while (!token.stop_requested()) {
-      fs::rename(inbox_, outside_ / "inbox");
-      fs::rename(outside_ / "inbox", inbox_);
-    }
-  });
-  for (int count = 0; count < 10'000; ++count) {
-    ASSERT_EQ(directory->get_mount_depth(), expected_depth);
-  }
-}
-
-TEST_F(PosixStorageTest, DeliversAFileWhoseModeKeepsChanging) {
-  PartialFile file = create_partial_file({.size = kLargeSize, .name = "a", .path = inbox_});
-  const auto change_mode = [this](const fs::path& path) {
-    // The clock of time stamps can be coarse.
-    for (const FileInfo info = file_system_.get_info(path).value();
-         file_system_.get_info(path) == info;) {
-      fs::permissions(path, fs::perms::group_read, fs::perm_options::add);
-    }
-  };
-  EXPECT_EQ(receive_changing_file(file, change_mode), true);
-  EXPECT_EQ(file.get_record().phase, RecordPhase::kCompleted);
-}
-
-TEST_F(PosixStorageTest, KeepsTheBytesOfAFileWhoseModificationTimeKeepsChanging) {
-  PartialFile file = create_partial_file({.size = kLargeSize, .name = "a", .path = inbox_});
-  auto is_done = receive_changing_file(file, [](const fs::path& path) {
-    fs::last_write_time(path, fs::last_write_time(path) + std::chrono::hours(1));
-  });
-  ASSERT_FALSE(is_done.has_value());
-  EXPECT_EQ(is_done.error().reason, TransferFailure::kReceiverIoError);
-  for (is_done = false; is_done == false;) is_done = file.open(file_system_, inbox_);
-  EXPECT_EQ(file.get_record().acknowledged.size, kLargeSize);
-}
-
-TEST_F(PosixStorageTest, DeepDirectoryNeedsFewDescriptors) {
-  std::string name;
-  for (int depth = 0; depth < 100; ++depth) name += "ab/";
-  const auto initial_count = count_descriptors();
-  before_rename = [&] { EXPECT_LT(count_descriptors() - initial_count, 20); };
-  EXPECT_EQ(receive_file(name + "map"), name + "map");
-}
-
-TEST_F(PosixStorageTest, FindsThePartialFileInAFormerMountPoint) {
-  const TransferRecord record{.name = "a/b/c/map", .path = inbox_};
-  fs::create_directories(inbox_ / "a/b/c");
-  const std::string path = get_partial_path(inbox_ / "a/b", record.id);
-  std::ofstream(path) << "bytes";
-  EXPECT_THAT(remove_staging_files(file_system_, record), IsOk());
-  EXPECT_FALSE(fs::exists(path));
-}
-
-TEST_F(PosixStorageTest, RecognizesItsDeliveryAfterTheLossOfTheRecords) {
-  receive_file("photos/a");
-  receive_file("photos/a");
-  const TransferRecord record =
-      open_after_loss_of_records({.id = TransferId{2}, .size = 8, .name = "photos/a"});
-  EXPECT_EQ(record.phase, RecordPhase::kCompleted);
-  EXPECT_EQ(record.stored_name, "photos/a (1)");
-  EXPECT_EQ(record.acknowledged.hash, compute_content_hash(as_byte_view("photos/a")));
-}
-
-TEST_F(PosixStorageTest, TakesNoOtherTransferOrContentForItsDelivery) {
-  receive_file("a");
-  EXPECT_EQ(open_after_loss_of_records({.id = TransferId{2}, .size = 1, .name = "a"}).phase,
-            RecordPhase::kTransferring);
-  std::ofstream(inbox_ / "a") << "b";
-  EXPECT_EQ(open_after_loss_of_records({.id = TransferId{1}, .size = 1, .name = "a"}).phase,
-            RecordPhase::kTransferring);
-}
-
 TEST_F(PosixStorageTest, CancellationDeletesThePartialFileInAMovedReceiveDirectory) {
   PartialFile file =
       create_partial_file({.id = TransferId{1}, .size = 2, .name = "a", .path = inbox_});
@@ -314,6 +197,9 @@ TEST_F(PosixStorageTest, NeverOverwritesExistingEntry) {
 }
 
 TEST_F(PosixStorageTest, ManyOpenFilesNeedFewDescriptors) {
+  const auto count_descriptors = [] {
+    return std::distance(fs::directory_iterator("/proc/self/fd"), {});
+  };
   const auto initial_count = count_descriptors();
   std::vector<std::unique_ptr<File>> files(600);
   for (std::size_t index = 0; index < files.size(); ++index) {

@@ -239,46 +239,6 @@ TEST_F(ResumptionTest, ReportsSourceChangedAfterDeliveryThatTheSenderMissed) {
   EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 0);
 }
 
-/// A restore can bring back a delivery at any time, by its record or by its tag.
-class RestoredDeliveryTest : public ResumptionTest {
- protected:
-  /// Delivers the file, calls `change_source` and submits it again. Bob accepts it without the
-  /// delivery, and then restarts with it.
-  void resubmit_during_restore(const std::function<void()>& change_source) {
-    checks_progress = false;
-    const auto partial_snapshot = bob.get_disk().take_snapshot();
-    ASSERT_TRUE(wait_for_completion());
-    const auto delivered_snapshot = bob.get_disk().take_snapshot();
-    restore_receiver(partial_snapshot);
-    change_source();
-    const std::size_t started_count = alice.count_events<TransferStartedEvent>();
-    ASSERT_EQ(send_file("map"), id_);
-    ASSERT_TRUE(wait_for_events<TransferStartedEvent>(alice, started_count + 1));
-    restore_receiver(delivered_snapshot);
-    network.run_for(1min);
-    expect_one_copy();
-  }
-
- private:
-  void restore_receiver(const VirtualFileSystem::Snapshot& snapshot) {
-    bob.kill();
-    bob.get_disk().restore_snapshot(snapshot);
-    bob.start();
-  }
-};
-
-TEST_F(RestoredDeliveryTest, ReportsSourceChangedForAnEditedSource) {
-  resubmit_during_restore([this] { change_source_keeping_its_time({kFileSize - 1}); });
-  EXPECT_THAT(list_failures(alice), ElementsAre(TransferFailure::kSourceChanged));
-  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 1);
-}
-
-TEST_F(RestoredDeliveryTest, CompletesAnUnchangedSource) {
-  resubmit_during_restore([] {});
-  EXPECT_THAT(list_failures(alice), IsEmpty());
-  EXPECT_EQ(alice.count_events<TransferCompletedEvent>(), 2);
-}
-
 TEST_F(ResumptionTest, CompletedRecordWithoutHashGetsItFromTheReceiver) {
   ASSERT_TRUE(wait_for_completion());
   alice.kill();

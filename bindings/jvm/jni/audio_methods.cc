@@ -13,20 +13,12 @@ roamlink_audio_session* create_session(roamlink_endpoint* endpoint, std::uint32_
 }
 
 /// Copies the samples, because a pinned array would delay garbage collection while this blocks.
-std::uint64_t submit_samples(roamlink_audio_session* session, jshortArray source, int offset,
-                             int count) {
+roamlink_status write_samples(roamlink_audio_session* session, jshortArray source, int offset,
+                              int count) {
   std::vector<std::int16_t> samples(count);
   get_environment().GetShortArrayRegion(source, offset, count, samples.data());
   check_exception();
-  std::uint64_t recording = 0;
-  check_status(roamlink_submit_samples(session, samples.data(), samples.size(), &recording));
-  return recording;
-}
-
-bool send_recording(roamlink_audio_session* session, std::uint64_t recording) {
-  bool is_finished = false;
-  check_status(roamlink_send_recording(session, recording, &is_finished));
-  return is_finished;
+  return roamlink_write_samples(session, samples.data(), samples.size());
 }
 
 void read_samples(roamlink_audio_session* session, jshortArray destination, int offset, int count) {
@@ -49,8 +41,7 @@ void register_audio_methods(jclass owner) {
   register_method<roamlink_free_audio_session>(owner, "freeSession");
   register_method<roamlink_add_audio_call>(owner, "addCall");
   register_method<roamlink_remove_audio_call>(owner, "removeCall");
-  register_method<submit_samples>(owner, "submitSamples");
-  register_method<send_recording>(owner, "sendRecording");
+  register_method<write_samples>(owner, "writeSamples");
   register_method<roamlink_end_talkspurt>(owner, "endTalkspurt");
   register_method<read_samples>(owner, "readSamples");
   register_method<list_speakers>(owner, "listSpeakers");

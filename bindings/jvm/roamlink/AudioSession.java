@@ -16,13 +16,19 @@ public final class AudioSession implements Closeable {
 
   private static final int MIN_BITRATE = 8_000;
   private static final int MAX_BITRATE = 32_000;
+  /**
+   * A recording is written in slices, so that a close ends it. Over 100 ms, so that each is paced.
+   */
+  private static final int RECORDING_SLICE_MS = 200;
 
   private final Handle endpointHandle;
   private final Handle handle;
+  private final int sliceSampleCount;
 
   /** {@code sampleRate} is from 8,000 to 192,000 Hz. */
   public AudioSession(@NotNull Endpoint endpoint, int sampleRate) {
     Conversion.checkRange("sampleRate", sampleRate, 8_000, 192_000);
+    sliceSampleCount = sampleRate * RECORDING_SLICE_MS / 1000;
     endpointHandle = endpoint.handle;
     long endpointPointer = endpointHandle.acquire();
     try {
@@ -66,13 +72,15 @@ public final class AudioSession implements Closeable {
    */
   public void writeSamples(@NotNull short[] samples, int offset, int count) {
     checkBounds(samples, offset, count);
-    long recording =
-        handle.apply(pointer -> NativeAudio.submitSamples(pointer, samples, offset, count));
-    // Each step acquires the handle again, so that a close ends the recording.
-    boolean isFinished = recording == 0;
-    while (!isFinished) {
-      isFinished = handle.apply(pointer -> NativeAudio.sendRecording(pointer, recording));
-    }
+    int end = offset + count;
+    int start = offset;
+    do {
+      int sliceStart = start;
+      // The last slice includes the remainder, which alone would not be paced.
+      int sliceCount = end - start < 2 * sliceSampleCount ? end - start : sliceSampleCount;
+      handle.run(pointer -> NativeAudio.writeSamples(pointer, samples, sliceStart, sliceCount));
+      start += sliceCount;
+    } while (start < end);
   }
 
   public void writeSamples(@NotNull short[] samples) {

@@ -14,8 +14,7 @@ final class NativeAudio {
   static native void freeSession(long session);
   static native void addCall(long session, long call, boolean isListenOnly);
   static native void removeCall(long session, long call);
-  static native long submitSamples(long session, short[] samples, int offset, int count);
-  static native boolean sendRecording(long session, long recording);
+  static native void writeSamples(long session, short[] samples, int offset, int count);
   static native void endTalkspurt(long session);
   static native void readSamples(long session, short[] samples, int offset, int count);
   static native ArrayList<Speaker> listSpeakers(long session);

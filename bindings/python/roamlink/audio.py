@@ -33,9 +33,7 @@ _PARAMETERS_AFTER_HANDLE: dict[str, list[Any]] = {
     "create_audio_session": [POINTER(_Options), POINTER(c_void_p)],
     "add_audio_call": [c_uint64, c_bool],
     "remove_audio_call": [c_uint64],
-    "submit_samples": [c_char_p, c_size_t, POINTER(c_uint64)],
-    "send_recording": [c_uint64, POINTER(c_bool)],
-    "cancel_recording": [c_uint64],
+    "write_samples": [c_char_p, c_size_t],
     "end_talkspurt": [],
     "read_samples": [c_char_p, c_size_t],
     "list_speakers": [_native.Visitor, ctypes.py_object],
@@ -81,6 +79,7 @@ class AudioSession:
         options = _native.create_struct(
             _Options, sample_rate=_native.check_unsigned("sample_rate", sample_rate, 32)
         )
+        self._sample_rate = sample_rate or 48_000
         self._endpoint_handle = endpoint._handle
         self._handle = c_void_p()
         _library.roamlink_create_audio_session(self._endpoint_handle, options, self._handle)
@@ -111,15 +110,13 @@ class AudioSession:
                 "samples must be mono 16-bit integers or their bytes, got "
                 f"{view.nbytes} bytes of format {view.format!r} and shape {view.shape}"
             )
-        sample_count = view.nbytes // SAMPLE_SIZE
-        recording, is_finished = c_uint64(), c_bool()
-        try:
-            _library.roamlink_submit_samples(self._handle, view.tobytes(), sample_count, recording)
-            while recording and not is_finished:  # Python handles signals between the calls.
-                _library.roamlink_send_recording(self._handle, recording, is_finished)
-        finally:
-            if recording and not is_finished:
-                _library.roamlink_cancel_recording(self._handle, recording)
+        data = view.tobytes()
+        # Each part of a recording exceeds 100 ms, and Python handles signals between the parts.
+        part_size = SAMPLE_SIZE * round(self._sample_rate * _native.MAX_WAIT_S)
+        starts = range(0, max(len(data) - part_size, 1), part_size)
+        for start, end in zip(starts, [*starts[1:], len(data)], strict=True):
+            sample_count = (end - start) // SAMPLE_SIZE
+            _library.roamlink_write_samples(self._handle, data[start:end], sample_count)
 
     def end_talkspurt(self) -> None:
         """Send the remaining samples and mark the end. Blocks for up to 40 ms."""

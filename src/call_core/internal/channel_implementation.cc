@@ -106,7 +106,7 @@ Channel::PacketResult Channel::Implementation::handle_packet(const IncomingPacke
   if (!send_time) return PacketResult::kAccepted;
 
   is_review_due_ |= !has_only_frames(*payload);
-  state_.handle_state(std::move(*state), packet.relay.has_value(), now);
+  state_.handle_state(std::move(*state), now);
   if (payload->acknowledgement) {
     state_.handle_acknowledgement(*payload->acknowledgement);
     if (!state_.has_unacknowledged_calls()) builder_.record_list_acknowledgement(now);
@@ -335,9 +335,6 @@ void Channel::Implementation::review_paths(TimePoint now) {
   const bool needs_slack = !calls_.is_empty() && sender_.has_late_frames(now);
   paths_.set_activity(activity, get_min_deadline() - (needs_slack ? kLateFrameSlack : 0ms), now);
   paths_.set_prefers_fan_out(calls_.prefers_fan_out(now));
-  if (std::ranges::any_of(calls_.get_calls(),
-                          [](const CallState& call) { return call.member != nullptr; }))
-    links_.record_group_call(now);
   paths_.advance(now);
   sender_.update_plan(clock_.get_clock().get_peer_margin(), now);
   assess_delays(now);

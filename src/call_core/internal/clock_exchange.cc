@@ -32,14 +32,6 @@ Duration get_min_relayed_delay(const CandidateSet& peer, const LocalLink* local)
   return delay;
 }
 
-/// Returns the peer's part of that delay, unless all its links have measured `relay` itself.
-Duration get_unmeasured_delay(const CandidateSet& peer, ServerId relay) {
-  const bool is_measured = std::ranges::all_of(peer.links, [relay](const LinkCandidates& link) {
-    return has_measured_relay(link, RelayBinding{relay});
-  });
-  return is_measured ? Duration{} : get_min_relayed_delay(peer, nullptr);
-}
-
 RelayBinding get_binding(const LinkCandidates& link, ServerId server) {
   const auto* binding = std::ranges::find(link.bindings, server, &RelayBinding::server);
   return binding != link.bindings.end() ? *binding : RelayBinding{server};
@@ -94,11 +86,9 @@ std::optional<PeerTime> ClockExchange::handle_payload(const IncomingPacket& pack
                                  ? get_min_relayed_delay(paths_.get_peer_candidates(),
                                                          context_.links.find_link(packet.link))
                                  : Duration{};
-  const Duration unmeasured_delay =
-      packet.relay ? get_unmeasured_delay(paths_.get_peer_candidates(), *packet.relay) : Duration{};
   const PeerTime send_time =
       clock_.record_inbound(payload.timestamp, context_.input_clock.get_arrival_time(now),
-                            identify_route(packet, payload), min_delay, unmeasured_delay);
+                            identify_route(packet, payload), min_delay);
   if (!payload.clock_report.empty()) clock_.record_report(payload.clock_report);
   if (payload.requests_clock_report)
     due_report_count_ = std::max<std::uint8_t>(due_report_count_, 1);

@@ -118,7 +118,6 @@ StreamNeeds FrameSender::get_connection_needs(TimePoint now) const {
   needs.has_failed_over = now < failover_end_time_;
   needs.has_met_queue = now - queue_time_ < kQueueMemory;
   needs.is_in_crew = links_.is_in_crew();
-  needs.expects_queue = links_.expects_queue();
   needs.has_moved = now - move_time_ < kMinMoveInterval;
   needs.has_late_frames = has_late_frames(now);
   needs.deadline -= expected_margin_;
@@ -140,8 +139,6 @@ StreamNeeds FrameSender::get_call_needs(const CallState& call, std::size_t frame
           .previous_slack = previous_slack_,
           .is_emergency = options.priority == CallPriority::kEmergency,
           .is_in_crew = links_.is_in_crew(),
-          .expects_queue = links_.expects_queue(),
-          .is_undeliverable = paths_.has_undeliverable_media(),
           .has_met_queue = now - queue_time_ < kQueueMemory,
           .prefers_fan_out = call.member && call.member->prefers_fan_out,
           .has_many_listeners = call.member && call.member->has_many_listeners(),
@@ -212,8 +209,6 @@ void FrameSender::update_plan(Duration peer_margin, TimePoint now) {
                        plan_, tuning_);
   if (plan_.primary != previous) handle_new_primary(previous, now);
   if (!plan_.needs_retransmission || sessions_.frames.get_frames().empty()) return;
-
-  if (links_.expects_queue() && paths_.has_undeliverable_media()) return;
 
   // All devices of a failed network do this at once, so each link takes one burst at most.
   absl::InlinedVector<LinkId, 3> used_links;

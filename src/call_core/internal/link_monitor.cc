@@ -223,14 +223,6 @@ void LinkMonitor::handle_trailer(ServerId relay, const HopTrailer& trailer,
   if (adopt_longer_route(arrival.extra_delay, downlink_.get_step_time(), now)) {
     downlink_.restart_route();
     for (RelayStream& each : streams_) each.restart_baseline();
-    stream_queue_ = {};
-  }
-  if (const Duration queue = std::min(arrival.extra_delay, downlink_.get_limit(now).queue_delay);
-      queue > stream_queue_) {
-    stream_queue_ = queue;
-    queue_relay_ = relay;
-  } else if (relay == queue_relay_) {
-    stream_queue_ = std::min(stream_queue_, arrival.extra_delay);
   }
   if (!has_voice) return;
   const bool expects_next = role_ == LinkRole::kPreferred && trailer.fields.interval > Duration{};
@@ -267,7 +259,6 @@ void LinkMonitor::handle_proof(const LinkReachability& reachability) {
   if (!health_.has_timeout()) poll_time_ = kNever;
   route_rtt_ = std::clamp(reachability.queueing_delay, Duration{}, route_rtt_);
   adopt_route_of_proofs(reachability.queueing_delay);
-  stream_queue_ = std::min(stream_queue_, reachability.queueing_delay - route_rtt_);
   if (reachability.server_rtt) {
     update_backlog(reachability.queueing_delay - route_rtt_,
                    proof_time_ + reachability.min_server_rtt + reachability.queueing_delay);
@@ -458,10 +449,6 @@ Duration LinkMonitor::compute_cost(const LinkSnapshot& snapshot, TimePoint now) 
                                                      std::max(up.loss_ratio, down.loss_ratio));
 }
 
-Duration LinkMonitor::get_known_downlink_queue() const {
-  return std::max(stream_queue_, std::min(min_downlink_queue_, proof_queue_delay_ - route_rtt_));
-}
-
 LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
   LinkSnapshot snapshot{.id = link_.get_id(),
                         .state = health_.get_state(),
@@ -473,11 +460,6 @@ LinkSnapshot LinkMonitor::get_snapshot(TimePoint now) const {
                         .takes_copies = takes_copies_,
                         .move_time = move_time_};
   snapshot.cost = compute_cost(snapshot, now);
-  // The cost of a link that stays congested already includes the queue of its proofs.
-  if (const LinkLimit& down = snapshot.downlink; down.is_fresh || !down.is_congested) {
-    const Duration queue = get_known_downlink_queue() - down.queue_delay;
-    if (queue > down.threshold) snapshot.unmeasured_queue = queue;
-  }
   // Talkspurts that are sent in full until their first report would keep a long queue full.
   if (snapshot.uplink.is_saturated && !snapshot.uplink.is_fresh)
     snapshot.uplink.queue_delay = snapshot.backlog;

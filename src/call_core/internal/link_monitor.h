@@ -28,8 +28,6 @@ struct LinkSnapshot {
   Duration backlog{};     ///< See `LinkMonitor::get_backlog`.
   Duration base_delay{};  ///< One way, to the nearest home.
   Duration cost{};        ///< `base_delay` with the queue, the jitter and the penalties.
-  /// The part of the downlink's last known queue that `cost` omits, because no packet measures it.
-  Duration unmeasured_queue{};
   bool takes_copies = false;
   bool is_forwarding = false;  ///< It carries the media of neighbors, for which this is a gateway.
   TimePoint move_time = kDistantPast;  ///< Of the last new address or failover onto the link.
@@ -161,8 +159,6 @@ class LinkMonitor {
   [[nodiscard]] RelayStream& ensure_stream(ServerId relay, TimePoint now);
   [[nodiscard]] Duration get_base_delay() const;
   [[nodiscard]] Duration compute_cost(const LinkSnapshot& snapshot, TimePoint now) const;
-  /// Returns the longer of the downlink queues that the last proof and the last stream have met.
-  [[nodiscard]] Duration get_known_downlink_queue() const;
   /// A packet is overdue that the far end should have sent at `send_time`.
   void record_missing_packet(TimePoint send_time);
   /// Has all bindings proven if `source`, which the relay of `uplink` sees, is a new NAT mapping.
@@ -199,10 +195,6 @@ class LinkMonitor {
   std::optional<ProofStep> proof_step_;
   Duration proof_queue_delay_{};   ///< Of both directions of the last proof.
   Duration min_downlink_queue_{};  ///< That the last proof met.
-  /// The queue that the stream of `queue_relay_` last met, until a proof is faster. Another relay
-  /// cannot refute it, because its baseline may have started within that queue.
-  Duration stream_queue_{};
-  ServerId queue_relay_{};
   LinkRole role_ = LinkRole::kOther;
   bool takes_copies_ = false;
   bool is_responsive_ = true;

@@ -48,16 +48,10 @@ bool has_room_for_copies(const RankedLink& link, const RankedLink& preferred) {
 }  // namespace
 
 void rank_links(std::span<RankedLink> links, std::optional<LinkId> incumbent) {
-  // A slower gateway takes no copies, so voice that returns from it into a queue is
-  // lost.
-  const bool counts_unmeasured_queues = std::ranges::any_of(links, [](const RankedLink& link) {
-    return link.needs_speed && is_gateway_link(link.snapshot.id);
-  });
   std::ranges::sort(links, {}, [&](const RankedLink& link) {
     const LinkSnapshot& snapshot = link.snapshot;
-    const Duration cost =
-        snapshot.cost + (counts_unmeasured_queues ? snapshot.unmeasured_queue : Duration{});
-    return std::tuple(get_tier(link), cost + (snapshot.id == incumbent ? Duration{} : kSwitchCost),
+    return std::tuple(get_tier(link),
+                      snapshot.cost + (snapshot.id == incumbent ? Duration{} : kSwitchCost),
                       snapshot.id);
   });
   for (std::size_t index = 0; index < links.size(); ++index) {

@@ -264,9 +264,6 @@ void LinkTable::send_proofs(MonitoredLink& link, TimePoint now) {
   const bool is_only_link = !other || find_link(*other)->monitor.get_health().has_timeout();
   const ProofNeed need =
       link.monitor.poll_proof_need(is_only_link, context_.input_clock.get_time(now));
-  // While a crew moves, its queues and its peers' outages explain what a receiving link has missed.
-  if (need == ProofNeed::kOneRelay && expects_queue() && !link.monitor.get_health().has_timeout())
-    return;
   if (need != ProofNeed::kNone && need != ProofNeed::kNewMapping &&
       link.monitor.get_backlog(now) > kMaxHarmlessBacklog) {
     const std::size_t size = kProofSize * (need == ProofNeed::kOneRelay ? 1 : kHomeServerCount);
@@ -384,11 +381,10 @@ Duration LinkTable::get_answer_delay(LinkId link) const {
   const LinkSnapshot* snapshot = find_snapshot(link);
   if (snapshot == nullptr) return kAnswerMargin;
   const float ceiling = std::min(snapshot->uplink.ceiling, snapshot->downlink.ceiling);
-  const bool awaits_crew =
-      is_taking_over(link) || (link == selection_.preferred_link && expects_queue());
   // A queue that has recently been this long may grow as much again within a round trip.
   return std::max({snapshot->uplink.queue_delay + snapshot->downlink.queue_delay,
-                   2 * snapshot->backlog, awaits_crew ? kTakeoverQueueDelay : Duration{}}) +
+                   2 * snapshot->backlog,
+                   is_taking_over(link) ? kTakeoverQueueDelay : Duration{}}) +
          snapshot->uplink.threshold + snapshot->downlink.threshold + kAnswerMargin +
          std::chrono::duration_cast<Duration>((1 - ceiling) * kFullLinkAnswerMargin);
 }

@@ -68,15 +68,6 @@ class LinkTable {
   [[nodiscard]] bool is_crew_moving() const {
     return is_in_crew() && !snapshots_.empty() && snapshots_.front().uplink.is_settling;
   }
-  /// Returns whether the device saves bytes before it has measured a queue, because its crew is
-  /// moving. That slows a recovery, so it takes one peer more than `is_in_crew`. The members of a
-  /// group call count as peers without being a crew, and share packets.
-  [[nodiscard]] bool expects_queue() const {
-    return is_crew_moving() && connection_count_ > kMinCrewPeerCount &&
-           advance_time_ - group_call_time_ >= kGroupCallMemory;
-  }
-  /// Must be repeated at least as often as a connection's keepalives.
-  void record_group_call(TimePoint now) { group_call_time_ = now; }
   /// Precondition of these three: the link exists.
   [[nodiscard]] LinkMonitor& get_monitor(LinkId link) { return find_link(link)->monitor; }
   [[nodiscard]] LinkEgress& get_egress(LinkId link) { return find_link(link)->egress; }
@@ -150,7 +141,6 @@ class LinkTable {
 
  private:
   static constexpr std::size_t kMinCrewPeerCount = 3;
-  static constexpr Duration kGroupCallMemory = 10s;
 
   /// The part of link reports whose change the relays must hear soon.
   struct Selection {
@@ -195,7 +185,6 @@ class LinkTable {
   bool has_calls_ = false;
   TimePoint advance_time_;
   TimePoint failover_time_ = kDistantPast;
-  TimePoint group_call_time_ = kDistantPast;
   TimePoint search_time_ = kDistantPast;
   TimePoint late_time_ = kDistantPast;
   TimePoint slow_downlink_time_ = kDistantPast;  ///< Of the preferred link.

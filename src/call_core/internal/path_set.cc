@@ -573,8 +573,8 @@ TimePoint PathSet::advance_path(Path& path, TimePoint input_time, TimePoint now)
     if (path.is_relayed()) {
       const TimePoint send_time = path.traffic->flow->get_unanswered_time();
       links_.get_monitor(path.link).record_timeout(send_time);
-      // On a congested link or in a moving crew, probes would lengthen the likely cause, a queue.
-      if (!metrics_.is_link_congested(path.link) && !links_.expects_queue())
+      // On a congested link, a queue is the likely cause, which probes would lengthen.
+      if (!metrics_.is_link_congested(path.link))
         context_.directory.record_flow_timeout(path.link, send_time, now);
     }
     if (const std::optional<FanOutRoute> route = path.find_unanswered_fan_out())
@@ -616,10 +616,8 @@ void PathSet::request_leases(TimePoint now) {
   for (const Path& path : table_.get_paths()) {
     if (!path.is_relayed()) continue;
     const auto silent_need = &path == best || path.id == demand_.primary ? kPrimary : kSpare;
-    // A moving crew sends no copies to the other relays, and a recovery's probes obtain a lease.
-    const bool is_active =
-        demand_.has_media() && (silent_need == kPrimary || !links_.expects_queue());
-    links_.get_leases().record_need(path.get_relay(), is_active ? kActive : silent_need, now);
+    links_.get_leases().record_need(path.get_relay(), demand_.has_media() ? kActive : silent_need,
+                                    now);
   }
 }
 

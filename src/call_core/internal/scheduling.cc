@@ -39,8 +39,6 @@ constexpr int kQueueJitterFactor = 3;
 // One packet in this time, or in the queue's, leaves although it will be late, so that the end of
 // the queue shows.
 constexpr Duration kMinMeasurementInterval = 100ms;
-// Every third frame finds the end of the listener's outage.
-constexpr Duration kMinUndeliverableInterval = 50ms;
 // The listener of a direct path reports a frame as overdue after about this long.
 constexpr Duration kOverdueReportDelay = 8ms;
 // Half of an RTT can be this far from the one-way delay, so a path with less slack may be late.
@@ -371,9 +369,8 @@ void add_copies(const PathSelection& selection, const PathSnapshot& primary,
         sends_steady_copy(needs, tuning, has_standby_room && !is_local && !is_protected))
       add_copy(path);
   }
-  // The relay may have failed, alone or with the link. On a full link, a queue is likelier, and so
-  // it is while a crew moves. The probes of the recovery then find another relay.
-  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) && !needs.expects_queue &&
+  // The relay may have failed, alone or with the link. On a full link, a queue is likelier.
+  if (primary.state == PathState::kSuspect && !is_undeliverable(primary) &&
       (!is_scarce(primary) || primary.queue_delay < kMaxIdleQueueDelay)) {
     add_copy(selection.find_other_relay(primary, primary.link));
     // A standby whose copies are answered would carry every frame twice.
@@ -438,12 +435,6 @@ bool shares_pairs(const PathSnapshot& primary, const StreamNeeds& needs) {
          (needs.has_many_listeners || needs.has_thin_link || primary.is_contended);
 }
 
-/// Returns whether packing precedes any measurement: the queue that a moving crew is about to build
-/// would make frames late before a report shows it.
-bool packs_early(const PathSnapshot& primary, const StreamNeeds& needs) {
-  return needs.expects_queue && primary.kind != PathKind::kLocal;
-}
-
 std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const StreamNeeds& needs,
                                        const Tuning& tuning) {
   // A LAN or mesh needs the slack for its retransmissions more than it needs the bytes.
@@ -467,7 +458,7 @@ std::uint8_t get_max_frames_per_packet(const PathSnapshot& primary, const Stream
       ((is_scarce(primary) && needs.has_met_queue) ||
        (primary.is_congested && primary.has_full_link)) &&
       (primary.level < 0 || kQueueJitterFactor * primary.jitter < 2 * kLongQueueDelay);
-  if (!has_queue && !packs_early(primary, needs)) {
+  if (!has_queue) {
     slack = needs.reported_slack ? std::min(slack, *needs.reported_slack - kReportedSlackReserve)
                                  : slack - kUnreportedSlackReserve;
     // A report may be of a faster link of the listener, which its relay serves only at times.
@@ -539,7 +530,6 @@ Encoding select_encoding(const PathSnapshot& primary, const StreamNeeds& needs,
   std::uint8_t count = kMaxFramesPerPacket;
   if (budget >= min_size + header_size / 2 || min_size > header_size)
     count = primary.level >= 1 ? 1 : 2;
-  if (packs_early(primary, needs)) count = kMaxFramesPerPacket;
   // A fan-out request has 24 bytes for each listener, and serves only those with the same count.
   if (shares_pairs(primary, needs)) count = 2;
   count = std::min(count, get_max_frames_per_packet(primary, needs, tuning));
@@ -559,13 +549,6 @@ Duration predict_min_delay(const PathSnapshot& path) {
 FramePlan schedule_frame(std::span<const PendingFrame* const> waiting, const PathSnapshot& primary,
                          const StreamNeeds& needs, const Encoding& encoding,
                          const PacketHistory& history, TimePoint now) {
-  // Many listeners of a moving crew have no link. Their frames yield to those that can arrive.
-  if (needs.is_undeliverable && needs.expects_queue && !needs.is_emergency &&
-      primary.kind == PathKind::kRelayed && primary.is_congested) {
-    if (now - history.send_time < kMinUndeliverableInterval)
-      return {.action = FramePlan::Action::kDropLate};
-    return {.action = FramePlan::Action::kSend, .expired_frame_count = waiting.size() - 1};
-  }
   const PendingFrame& oldest = *waiting.front();
   const PendingFrame& newest = *waiting.back();
   // Between frames, the feedback of one listener of a group must not give it a packet of its own.

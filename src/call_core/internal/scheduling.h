@@ -28,10 +28,8 @@ struct StreamNeeds {
   std::optional<Duration> reported_slack;
   std::optional<Duration> previous_slack{};  ///< Of the report before that.
   bool is_emergency = false;
-  bool is_in_crew = false;        ///< See `LinkTable::is_in_crew`.
-  bool expects_queue = false;     ///< See `LinkTable::expects_queue`.
-  bool is_undeliverable = false;  ///< See `PathSet::has_undeliverable_media`.
-  bool has_failed_over = false;   ///< The frames have just left a link that has failed.
+  bool is_in_crew = false;       ///< See `LinkTable::is_in_crew`.
+  bool has_failed_over = false;  ///< The frames have just left a link that has failed.
   /// The frames have recently met a queue that is longer than a burst of other packets.
   bool has_met_queue = false;
   /// A call yields to a queue on a LAN or mesh even if its deadline tolerates that.

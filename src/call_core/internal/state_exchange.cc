@@ -27,14 +27,9 @@ StateExchange::StateExchange(const CoreContext& context, CallTable& calls, PathS
       max_peer_priority_(handshake.peer_certificate.allows_emergency ? CallPriority::kEmergency
                                                                      : CallPriority::kHigh) {}
 
-void StateExchange::handle_state(PeerState state, bool is_relayed, TimePoint now) {
+void StateExchange::handle_state(PeerState state, TimePoint now) {
   if (state.candidates) paths_.set_peer_candidates(std::move(*state.candidates), now);
   if (!state.calls) return;
-  // A relay refuses a revoked caller itself. The caller repeats a list until it is acknowledged.
-  const bool offers_first_call = calls_.is_empty() &&
-                                 state.calls->version > calls_.get_peer_version() &&
-                                 std::ranges::any_of(state.calls->calls, &CallEntry::is_offer);
-  if (offers_first_call && !is_relayed && !context_.directory.admit_incoming_call(now)) return;
   for (CallEntry& entry : state.calls->calls)
     entry.options.priority = std::min(entry.options.priority, max_peer_priority_);
   calls_.handle_peer_list(*state.calls, now);

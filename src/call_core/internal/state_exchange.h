@@ -24,7 +24,7 @@ class StateExchange {
   StateExchange(const CoreContext& context, CallTable& calls, PathSet& paths,
                 const CompletedHandshake& handshake);
 
-  void handle_state(PeerState state, bool is_relayed, TimePoint now);
+  void handle_state(PeerState state, TimePoint now);
   void handle_acknowledgement(const StateAcknowledgement& acknowledgement);
   [[nodiscard]] StateAcknowledgement make_acknowledgement() const;
 

@@ -45,7 +45,6 @@ void MediaLedger::record_media(LinkId link, const FarEnd& far_end, TimePoint now
                                Duration relay_delay, Duration limit) {
   Record& record = ensure_record(link, far_end);
   record.limit = limit;
-  record.was_deliverable &= !record.media.is_empty();
   record.media.record_media(now);
   record.relay_delay = std::min(record.relay_delay, relay_delay);
 }
@@ -87,12 +86,10 @@ void MediaLedger::record_report(ServerId relay, const FlowReport& report, TimePo
     // The echoed packet itself may be the oldest unanswered one, with an age of 0.
     const TimePoint answer_time = send_time - record.compare_transit(send_time, report.arrival) -
                                   unanswered.unanswered_age - Duration{1};
-    // A relay that has restarted names no suspended link and no age, although none has answered.
-    record.was_deliverable |= !report.is_undeliverable;
+    // A relay that has restarted names no suspended link, although none has answered.
     const bool may_be_forgotten =
         report.is_undeliverable &&
-        ((record.was_deliverable && unanswered == Handover{}) ||
-         send_time - record.media.get_first_time() >= kUnansweredMediaLimit);
+        send_time - record.media.get_first_time() >= kUnansweredMediaLimit;
     if (record.is_suspended || may_be_forgotten) continue;
     // The relay may have sent the last media later than it arrived, after waiting for a proof.
     const TimePoint last_time = record.media.get_last_time();

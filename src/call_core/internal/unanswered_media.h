@@ -74,8 +74,6 @@ class MediaLedger {
     Duration limit = kUnansweredMediaLimit;  ///< Of the last media.
     /// The relay's last report said so, and thereby named every link that is suspended.
     bool is_suspended = false;
-    /// The relay has reported a deliverable link since `media` was last empty.
-    bool was_deliverable = false;
     /// The packet with the longest transit time to the relay, among those that arrived within
     /// `kUnansweredMediaLimit`.
     TimePoint slowest_send_time = kDistantPast;

@@ -14,8 +14,7 @@ namespace roamlink {
 namespace {
 
 /// Returns the transfer of this submission if its completion event is queued again after a
-/// withdrawal, or would be delayed again, and the source still has the delivered bytes. Blocks only
-/// in those two cases.
+/// withdrawal, and the source still has the delivered bytes. Blocks only if that event is queued.
 std::optional<TransferId> find_current_completion(GuardedCore& guarded_core, std::string_view peer,
                                                   const std::string& path,
                                                   const SendOptions& options) {
@@ -24,10 +23,8 @@ std::optional<TransferId> find_current_completion(GuardedCore& guarded_core, std
         .read_core(
             [&](EndpointCore& core, TimePoint /*now*/) -> Result<std::optional<DeliveredFile>> {
               auto file = core.get_transfers().find_delivered_file(peer, path, options);
-              if (file && !file->is_delayed_by_submissions &&
-                  !guarded_core.get_events().has_repeated_completion(file->id)) {
+              if (file && !guarded_core.get_events().has_repeated_completion(file->id))
                 file.reset();
-              }
               return file;
             })
         .value_or(std::nullopt);

@@ -9,8 +9,6 @@
 #include "platform/io/clock.h"
 #include "platform/state/file_io.h"
 #include "platform/state/state_directory.h"
-#include "platform/transfer_storage/posix_file_system.h"
-#include "transfer/space_reserve.h"
 
 namespace roamlink {
 namespace {
@@ -26,22 +24,6 @@ bool is_durable_key(std::string_view key) { return std::ranges::count(kDurableKe
 bool is_valid_key(std::string_view key) {
   return !key.empty() &&
          key.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string_view::npos;
-}
-
-/// Frees a part of the transfers' space reserve if the disk has no room for `size` bytes of `key`.
-/// Returns whether it has.
-bool release_space_for_value(const std::filesystem::path& state_directory, std::string_view key,
-                             std::size_t size) {
-  constexpr std::uintmax_t kMetadataSize = 64 << 10;
-  std::error_code ignored;  // After an error, the available space is the largest value.
-  if (std::filesystem::space(state_directory, ignored).available >= size + kMetadataSize) {
-    return false;
-  }
-  PosixFileSystem file_system;
-  const bool has_revocations = key != DepartureLog::kCacheKey;
-  return release_reserved_space(
-      file_system, state_directory / TransferSettings().record_directory,
-      has_revocations ? ChangePriority::kUpdate : ChangePriority::kNewOutgoingTransfer);
 }
 
 }  // namespace
@@ -135,10 +117,7 @@ void FileStateCache::write_value(const std::string& key) {
 }
 
 void FileStateCache::write_durable_value(const std::string& key, ByteView value) {
-  Result<void> result;
-  do {
-    result = write_file_atomically(get_durable_path(key), value);
-  } while (!result && release_space_for_value(directory_.parent_path(), key, value.size()));
+  const Result<void> result = write_file_atomically(get_durable_path(key), value);
   if (result) {
     failed_keys_.erase(key);
     return;

@@ -2,21 +2,16 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/syscall.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <filesystem>
 #include <utility>
 
 #include "platform/state/file_io.h"
-#include "transfer/extended_file.h"
 
 namespace roamlink {
 namespace {
@@ -27,8 +22,6 @@ constexpr mode_t kDirectoryMode = 0777;
 constexpr mode_t kPrivateDirectoryMode = 0700;
 /// A quarter of Linux's usual limit. Further files are opened again for each operation.
 constexpr std::size_t kMaxKeptDescriptorCount = 256;
-constexpr const char* kTagAttributeName = "user.roamlink";
-constexpr std::size_t kMaxTagSize = 64;
 
 /// Applies the error codes that FileSystem specifies.
 tl::unexpected<Error> make_storage_error(std::string_view operation, const std::string& path) {
@@ -112,17 +105,7 @@ Result<void> rename_under_lock(const PosixEntry& source, const PosixEntry& targe
       });
 }
 
-/// Returns whether the first write to a clean page of a memory mapping sets precise time stamps.
-/// tmpfs never cleans a page, FAT has coarse stamps, and FUSE and overlays can hide either.
-bool has_stamps_for_page_faults(int descriptor) {
-  struct statfs status {};
-  if (fstatfs(descriptor, &status) != 0) return false;
-  const auto type = static_cast<std::uint32_t>(status.f_type);
-  return type == EXT4_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC || type == F2FS_SUPER_MAGIC ||
-         type == XFS_SUPER_MAGIC;
-}
-
-class PosixFile final : public ExtendedFile {
+class PosixFile final : public File {
  public:
   PosixFile(FileDescriptor descriptor, PosixEntry entry, int flags,
             const std::shared_ptr<void>& token)
@@ -199,31 +182,6 @@ class PosixFile final : public ExtendedFile {
       };
       return check_storage_status(fcntl(descriptor, F_OFD_SETLK, &range), "lock", entry_.path);
     });
-  }
-
-  bool track_writes() override {
-    // The writeback of a page removes the write permission from all of its mappings.
-    return use_descriptor([](int descriptor) -> Result<bool> {
-             return has_stamps_for_page_faults(descriptor) && fdatasync(descriptor) == 0;
-           })
-        .value_or(false);
-  }
-
-  void set_tag(ByteView tag) override {
-    std::ignore = use_descriptor([&](int descriptor) {
-      fsetxattr(descriptor, kTagAttributeName, tag.data(), tag.size(), 0);
-      return Result<void>();
-    });
-  }
-
-  Bytes get_tag() override {
-    return use_descriptor([](int descriptor) -> Result<Bytes> {
-             Bytes tag(kMaxTagSize);
-             const ssize_t size = fgetxattr(descriptor, kTagAttributeName, tag.data(), tag.size());
-             tag.resize(std::max<ssize_t>(size, 0));
-             return tag;
-           })
-        .value_or(Bytes());
   }
 
  private:

@@ -49,27 +49,22 @@ bool has_own_device(int directory, const std::string& path) {
 
 /// Walks from the open `directory` to the root, so that no change of its path affects the result.
 std::optional<std::uint16_t> measure_mount_depth(int directory) {
-  const auto is_same_inode = [](const FileDescriptor& first, const char* second) {
+  const auto is_same_inode = [&](const std::string& first, const std::string& second) {
     struct stat first_status {};
     struct stat second_status {};
-    return fstat(first.get(), &first_status) == 0 &&
-           fstatat(first.get(), second, &second_status, 0) == 0 &&
+    return fstatat(directory, first.c_str(), &first_status, 0) == 0 &&
+           fstatat(directory, second.c_str(), &second_status, 0) == 0 &&
            first_status.st_dev == second_status.st_dev &&
            first_status.st_ino == second_status.st_ino;
   };
-  // Each ancestor is opened, because a rename to another level changes the meaning of "../..".
-  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
   std::uint16_t depth = 0;
-  int level_count = 0;
-  for (FileDescriptor current(openat(directory, ".", kFlags)); current.is_valid();
-       current = FileDescriptor(openat(current.get(), "..", kFlags))) {
+  for (std::string path = "."; path.size() < PATH_MAX; path += "/..") {
     // Like the root directory, the root of a detached mount is its own parent.
-    if (is_same_inode(current, "..")) {
-      return is_same_inode(current, "/") ? std::optional(depth) : std::nullopt;
+    if (is_same_inode(path, path + "/..")) {
+      return is_same_inode(path, "/") ? std::optional(depth) : std::nullopt;
     }
-    const std::optional<bool> is_root = depth > 0 ? true : is_mount_root(current.get(), ".");
-    if (is_root ? *is_root : has_own_device(current.get(), ".")) ++depth;
-    if (++level_count == PATH_MAX) break;
+    const std::optional<bool> is_root = depth > 0 ? true : is_mount_root(directory, path.c_str());
+    if (is_root ? *is_root : has_own_device(directory, path)) ++depth;
   }
   return std::nullopt;
 }

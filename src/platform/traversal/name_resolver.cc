@@ -54,8 +54,6 @@ MovedAddresses apply_searches(AddressSearches searches, MovedAddresses moved) {
     if (address == signed_address) {
       moved.erase(signed_address);
     } else if (address) {
-      // A server that had this address before has left it.
-      std::erase_if(moved, [&](const auto& entry) { return entry.second == *address; });
       moved[signed_address] = *address;
     }
   }
@@ -137,27 +135,6 @@ MovedAddresses follow_servers(const ServerIndex& servers, const NetworkSnapshot&
     }
   }
   return apply_searches(std::move(searches), moved);
-}
-
-/// Returns `moved` without the addresses at which the pool map has another server. A relay answers
-/// bind requests for any server, so a device could not tell the two apart.
-MovedAddresses remove_reassigned_addresses(const ServerIndex& servers, MovedAddresses moved) {
-  const auto is_reassigned = [&](const auto& entry) {
-    const ServerIndex::Service* const previous = servers.find_service(entry.first);
-    const ServerIndex::Service* const owner = servers.find_service(entry.second);
-    return previous != nullptr && owner != nullptr &&
-           owner->server_index != previous->server_index && !moved.contains(entry.second);
-  };
-  // Each removal returns a server to its signed address, which a third one may have.
-  for (auto entry = moved.begin(); entry != moved.end();) {
-    if (is_reassigned(*entry)) {
-      moved.erase(entry);
-      entry = moved.begin();
-    } else {
-      ++entry;
-    }
-  }
-  return moved;
 }
 
 bool needs_nat64_prefix(const NetworkSnapshot& network) {
@@ -249,8 +226,7 @@ void NameResolver::set_moved_addresses(const MovedAddresses& moved) {
 void NameResolver::publish_translator() {
   AddressTranslator translator;
   translator.set_nat64_prefix(network_.nat64_prefix);
-  for (const auto& [signed_address, current_address] :
-       remove_reassigned_addresses(*servers_, moved_addresses_)) {
+  for (const auto& [signed_address, current_address] : moved_addresses_) {
     const ServerIndex::Service* const service = servers_->find_service(signed_address);
     if (service == nullptr) continue;  // A newer pool map has replaced the address.
     const ServerInfo& server = servers_->get_servers()[service->server_index];

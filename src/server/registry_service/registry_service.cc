@@ -70,12 +70,9 @@ class ThreadedRegistryService final : public RegistryService {
   }
 
   std::unique_ptr<RegistryServer> create_server() {
-    RegistryOptions options = config_.options;
-    options.read_unix_time_ms = []() -> std::uint64_t {
-      return std::max<std::int64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms, 0);
-    };
     return std::make_unique<RegistryServer>(config_.identity, *storage_, client_sockets_,
-                                            replication_sockets_, random_, options, read_clock());
+                                            replication_sockets_, random_, config_.options,
+                                            read_clock());
   }
 
   /// Replaces the storage and the server if the database has become readable.

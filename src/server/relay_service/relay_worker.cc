@@ -274,10 +274,7 @@ void RelayWorker::queue_datagram(const RelayOutput& output) {
   // Another relay may have only a family on which this one does not listen.
   if (port == ports_.end()) return;
   DatagramHeader header{flow.remote};
-  // A wildcard source would override the address to which the socket is bound.
-  if (flow.local != port->socket.get_local_address() && !is_wildcard_address(flow.local)) {
-    header.source = flow.local;
-  }
+  if (flow.local != port->socket.get_local_address()) header.source = flow.local;
   port->output.add_datagram(header, output.payload);
 }
 
